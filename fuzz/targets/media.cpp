@@ -41,7 +41,7 @@ void as_rtp(const Format& format, ByteView input) {
 
 void as_frame(const Format& format, ByteView frame) {
   if (frame.empty()) return;
-  (void)format.inspect(frame);
+  if (format.inspect) (void)format.inspect(frame);
   for (const Bytes& payload : format.pack(frame))
     TM_CHECK(payload.size() <= kMaxRtpPayloadBytes || &format == &kOpus);
   (void)IvfWriter{}.write(format, frame, Instant{});
@@ -67,6 +67,7 @@ void run(ByteView input) {
   as_address(input);
   as_ivf(input);
   as_screen(input);
+  as_frame(kVp9, input);
   for (const Format* format : kFormats) {
     as_rtp(*format, input);
     as_frame(*format, input);
@@ -89,6 +90,7 @@ std::vector<Bytes> seeds() {
     inputs.push_back(packets);
   }
   inputs.push_back(IvfWriter{}.write(kVp8, inputs[0], Instant{}).value());
+  inputs.push_back({0x82, 0x49, 0x83, 0x42, 0x00, 0x27, 0xf0, 0x16, 0x76, 1, 2, 3});
   inputs.push_back({'T', 'M', 'S', '1', 0, 0, 0, 1, 128, 0, 1, 1, 1, 1, 0, 1, 1, 2, 0, 'R', 'I'});
   inputs.push_back(as_bytes("rtsp://ada:word@[::1]:554/live/key?a=b"));
   return inputs;

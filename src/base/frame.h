@@ -21,7 +21,8 @@ using AudioLevel = uint8_t;
 inline constexpr AudioLevel kSilentLevel = 127;
 inline constexpr AudioLevel kUsualSpeechLevel = 26;  // of a client that gives none
 
-enum class Codec : uint8_t { opaque, vp8, h264, opus };
+enum class Codec : uint8_t { opaque, vp8, h264, opus, vp9 };
+inline constexpr Codec kLastCodec = Codec::vp9;
 
 // What an application says about a frame. It is sealed with the frame and reaches receivers unchanged.
 struct FrameInfo {

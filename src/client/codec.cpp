@@ -141,7 +141,7 @@ class Decoder {
   }
   void get(bool& flag) { flag = byte_up_to(true); }
   void get(Track& track) { track = byte_up_to(Track::thumbnail); }
-  void get(Codec& codec) { codec = byte_up_to(Codec::opus); }
+  void get(Codec& codec) { codec = byte_up_to(kLastCodec); }
   void get(Duration& duration) {
     duration = std::clamp(Duration{static_cast<int64_t>(reader_.u64())}, kLongAgo.time_since_epoch(),
                           kNever.time_since_epoch());

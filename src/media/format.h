@@ -16,8 +16,8 @@ enum class Role : uint8_t {
   standalone,  // needs nothing: speech
 };
 
-// One codec, and how its frames travel in RTP. In a meeting, a frame is: for VP8 the encoder's own bytes,
-// for H.264 an Annex B access unit with SPS and PPS on key frames, and for Opus one packet.
+// One codec, and how its frames travel in RTP. In a meeting, a frame is: for VP8 and VP9 the encoder's own
+// bytes, for H.264 an Annex B access unit with SPS and PPS on key frames, and for Opus one packet.
 struct Format {
   Codec codec;
   Track track;
@@ -27,7 +27,7 @@ struct Format {
   std::string_view encoding;    // for the SDP's rtpmap
   std::string_view parameters;  // for its fmtp
 
-  // Appends one RTP payload's share of a frame.
+  // Appends one RTP payload's share of a frame. Like `inspect`, it is null if no feed may have this codec.
   Result<> (*unpack)(ByteView payload, Bytes& frame);
   // A frame's RTP payloads.
   std::vector<Bytes> (*pack)(ByteView frame);
@@ -36,12 +36,13 @@ struct Format {
 };
 
 extern const Format kVp8;
+extern const Format kVp9;
 extern const Format kH264;
 extern const Format kOpus;
 
 // Null for Codec::opaque.
 inline const Format* format_of(Codec codec) {
-  for (const Format* format : {&kVp8, &kH264, &kOpus}) {
+  for (const Format* format : {&kVp8, &kVp9, &kH264, &kOpus}) {
     if (format->codec == codec) return format;
   }
   return nullptr;

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "media/vp8.h"
+#include "media/vp9.h"
 
 namespace tidemesh::media {
 namespace {
@@ -10,13 +10,15 @@ namespace {
 constexpr size_t kHeaderBytes = 32;
 constexpr std::array<uint8_t, 4> kSignature{'D', 'K', 'I', 'F'};
 constexpr std::array<uint8_t, 4> kVp8Code{'V', 'P', '8', '0'};
+constexpr std::array<uint8_t, 4> kVp9Code{'V', 'P', '9', '0'};
 constexpr double kLatestSeconds = 1e10;  // so that any time fits a Duration
 
-void write_header(Writer& writer, PictureSize size) {
+void write_header(Writer& writer, bool is_vp9, ByteView key_frame) {
+  const PictureSize size = (is_vp9 ? vp9_picture_size : vp8_picture_size)(key_frame).value_or(PictureSize{});
   writer.bytes(kSignature);
   writer.u16(0);  // version
   writer.u16(kHeaderBytes);
-  writer.bytes(kVp8Code);
+  writer.bytes(is_vp9 ? kVp9Code : kVp8Code);
   writer.u16(size.width);
   writer.u16(size.height);
   writer.u32(1000);  // times are in units of 1/1000 s
@@ -73,13 +75,16 @@ Result<> IvfReader::finish() const {
 }
 
 Result<Bytes> IvfWriter::write(const Format& format, ByteView frame, Instant captured) {
-  if (format.codec != Codec::vp8) {
-    return fail("this camera sends {}, and IVF holds only VP8; use --video PORT instead", format.name);
+  if (format.codec != Codec::vp8 && format.codec != Codec::vp9) {
+    return fail("this camera sends {}, and IVF holds only VP8 or VP9; use --video PORT instead", format.name);
   }
+  if (format_ && format_ != &format)
+    return fail("the source changed from {} to {}; start watching again", format_->name, format.name);
   Bytes bytes;
   Writer writer{bytes};
   if (!origin_) {
-    write_header(writer, vp8_picture_size(frame).value_or(PictureSize{}));
+    write_header(writer, format.codec == Codec::vp9, frame);
+    format_ = &format;
     origin_ = captured;
   }
   last_ms_ = std::max(last_ms_ + 1, (captured - *origin_) / 1ms);

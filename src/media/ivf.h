@@ -2,7 +2,7 @@
 
 #include "media/format.h"
 
-// IVF: a 32-byte header, then each VP8 frame behind its length and time. It needs no seeking, so it suits a
+// IVF: a 32-byte header, then each frame behind its length and time. It needs no seeking, so it suits a
 // pipe.
 namespace tidemesh::media {
 
@@ -28,6 +28,7 @@ class IvfWriter {
 
  private:
   std::optional<Instant> origin_;
+  const Format* format_ = nullptr;  // of the first frame
   int64_t last_ms_ = -1;
 };
 

@@ -23,7 +23,7 @@ class Sink {
   static constexpr Duration kTendGap = 100ms;
 };
 
-// VP8 on standard output.
+// VP8 or VP9 on standard output.
 std::unique_ptr<Sink> make_ivf_sink();
 // RTP to ports on this machine. Once the video's codec is known, it writes the SDP to standard output and
 // closes that, so that a program at the other end of a pipe can start.

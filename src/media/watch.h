@@ -7,7 +7,7 @@ namespace tidemesh::media {
 // Either `ivf`, or one or both ports.
 struct WatchOptions {
   std::string member;  // a name, or the start of an id
-  bool ivf = false;    // VP8, on standard output
+  bool ivf = false;    // VP8 or VP9, on standard output
   std::optional<uint16_t> video_port;
   std::optional<uint16_t> speech_port;
 };

@@ -22,11 +22,13 @@ size_t count_h264_units(ByteView packet) {
 
 // Beside those that it refers to or puts in order: the one that it is making, and those that are in use.
 constexpr int kSparePictures = 4;
+constexpr int kVp9References = 8;  // which its decoder does not tell
 
 int get_claimed_buffer(AVCodecContext* codec, AVFrame* frame, int flags) {
   const int64_t each =
       av_image_get_buffer_size(static_cast<AVPixelFormat>(frame->format), frame->width, frame->height, 1);
-  const int pictures = codec->refs + codec->has_b_frames + kSparePictures;
+  const int references = codec->codec_id == AV_CODEC_ID_VP9 ? kVp9References : codec->refs;
+  const int pictures = references + codec->has_b_frames + kSparePictures;
   if (!static_cast<PictureMemory*>(codec->opaque)->claim(each * pictures)) return AVERROR(ENOMEM);
   return avcodec_default_get_buffer2(codec, frame, flags);
 }
@@ -48,7 +50,7 @@ Decoder::Decoder(AVCodecID codec, int64_t max_pixels)
     : context_(avcodec_alloc_context3(avcodec_find_decoder(codec))) {
   context_->max_pixels = max_pixels;
   context_->flags |= AV_CODEC_FLAG_LOW_DELAY;
-  if (codec == AV_CODEC_ID_VP8 || codec == AV_CODEC_ID_H264) {
+  if (codec == AV_CODEC_ID_VP8 || codec == AV_CODEC_ID_VP9 || codec == AV_CODEC_ID_H264) {
     context_->opaque = memory_.get();
     context_->get_buffer2 = get_claimed_buffer;
   }

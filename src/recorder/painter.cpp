@@ -11,6 +11,12 @@ constexpr Duration kFrozenWorthTelling = 3s;
 constexpr int kPlayedForEachFrozen = 10;
 constexpr Duration kLongestFrame = 1s;  // after that the camera may have been off
 
+AVCodecID picture_codec_of(Codec codec) {
+  if (codec == Codec::vp8) return AV_CODEC_ID_VP8;
+  if (codec == Codec::vp9) return AV_CODEC_ID_VP9;
+  return codec == Codec::h264 ? AV_CODEC_ID_H264 : AV_CODEC_ID_NONE;
+}
+
 }  // namespace
 
 Painter::Painted Painter::paint(const std::vector<PlayFrame>& frames, const Views& wanted) {
@@ -48,9 +54,10 @@ void Painter::resume() {
 
 bool Painter::decode_camera(const PlayFrame& frame) {
   const Codec codec = frame.info.codec;
-  if (codec != Codec::vp8 && codec != Codec::h264) return true;
+  const AVCodecID id = picture_codec_of(codec);
+  if (id == AV_CODEC_ID_NONE) return true;
   if (std::exchange(codec_, codec) != codec) {
-    decoder_.emplace(codec == Codec::vp8 ? AV_CODEC_ID_VP8 : AV_CODEC_ID_H264);
+    decoder_.emplace(id);
     gate_.reset();
   }
   const bool admitted = gate_.admit(frame);

@@ -55,6 +55,17 @@ TEST(Ivf, BrokenInputIsToldWhatIsWrong) {
   EXPECT_THAT(complaint(with_byte(47, 0)), HasSubstr("not VP8"));
 }
 
+TEST(Ivf, APagesCameraIsWrittenAsVp9UntilItsCodecChanges) {
+  const Bytes key{0x82, 0x49, 0x83, 0x42, 0x00, 0x27, 0xf0, 0x16, 0x76, 1, 2, 3};
+  IvfWriter writer;
+  const Bytes file = writer.write(kVp9, key, Instant{}).value();
+  Reader reader{ByteView{file}.subspan(8)};
+  EXPECT_EQ(as_text(reader.bytes(4)), "VP90");
+  EXPECT_EQ(reader.u16(), 640);
+  EXPECT_EQ(reader.u16(), 360);
+  EXPECT_THAT(writer.write(kVp8, key, Instant{1s}).error().message, HasSubstr("changed from VP9 to VP8"));
+}
+
 TEST(Ivf, AnH264CameraIsPointedToRtp) {
   EXPECT_THAT(IvfWriter{}.write(kH264, h264_key(1), Instant{}).error().message, HasSubstr("--video"));
 }

@@ -434,7 +434,7 @@ TEST_F(RecordingTest, SaysSoIfNoFontHasAName) {
 TEST_F(RecordingTest, RubbishFromAMemberSpoilsNothing) {
   recording.set_scene({.names = {{kAda, std::string(64, 'W')}}, .subjects = {{kAda}, {kAda, true}, {kBo}}});
   show(kBo, 200);
-  for (const Codec codec : {Codec::opaque, Codec::vp8, Codec::h264, Codec::opus}) {
+  for (const Codec codec : {Codec::opaque, Codec::vp8, Codec::vp9, Codec::h264, Codec::opus}) {
     for (const Track track : {Track::video, Track::speech})
       send(kAda, track, {.key = true, .codec = codec}, Bytes(300, 0xf7));
   }

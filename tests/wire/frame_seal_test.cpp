@@ -21,7 +21,7 @@ TEST(FrameSeal, AnyFrameComesOutAsItWentInWithItsTimesRoundedSafely) {
   EXPECT_TRUE(rc::check([](uint64_t seed, FrameNumber number, bool key, uint16_t refers_back) {
     Random random{seed};
     const PlainFrame sent{
-        .info = {key, static_cast<uint8_t>(random.below(4)), static_cast<Codec>(random.below(4)), refers_back,
+        .info = {key, static_cast<uint8_t>(random.below(4)), static_cast<Codec>(random.below(5)), refers_back,
                  from_ms(random.chance(0.5) ? 0 : random.between(0, 1000))},
         .sent_at = Instant{from_seconds(random.between(-1e9, 1e9))},
         .since_previous = from_seconds(random.between(0, 16)),

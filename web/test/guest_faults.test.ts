@@ -26,8 +26,7 @@ declare global {
 const [PING, ARRIVE] = [1, 2];
 
 /** Runs in the page, before its own script. */
-function countRequests(): void {
-  window.asked = [];
+function noteHosts(): void {
   const { createDataChannel } = RTCPeerConnection.prototype;
   const pings = new WeakMap<RTCPeerConnection, RTCDataChannel>();
   RTCPeerConnection.prototype.createDataChannel = function (label, options) {
@@ -36,6 +35,11 @@ function countRequests(): void {
     if (options?.id === 5) window.lastHostsPings = pings.get(this);
     return channel;
   };
+}
+
+/** So does this. */
+function countRequests(): void {
+  window.asked = [];
   const { send } = RTCDataChannel.prototype;
   RTCDataChannel.prototype.send = function (bytes: unknown) {
     const type = (bytes as Uint8Array)[0]!;
@@ -66,7 +70,7 @@ test("a guest whose host still answers", async (t) => {
   const offices = [await join("Geneva"), await join("Nairobi"), await join("Lima")];
   await new Cameras({ video: await shoot("160x90", 10, 50) }).add(t, source);
   const ben = await browserOf(t, BEN);
-  await ben.addInitScript(installWitness);
+  for (const script of [installWitness, noteHosts]) await ben.addInitScript(script);
   await enter(ben, guestLink(await invitationOf(source)), BEN.name);
   await button(ben, "Health").click();
   const others = (...but: MemberNode[]) => offices.filter((office) => !but.includes(office));
@@ -153,7 +157,9 @@ test("a removed guest stays out at a host that has missed the order", async (t) 
   });
   host.child.kill("SIGKILL");
   await eventually("the other host has the order", async () =>
-    /Removed[^]*Ben/.test(await withinReach(/the call may be going on with .*Ada/, other.state, "chair", "show")),
+    /Removed[^]*Ben/.test(
+      await withinReach(/the call may be going on with .*Ada/, other.state, "chair", "show"),
+    ),
   );
 });
 

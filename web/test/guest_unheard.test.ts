@@ -7,19 +7,16 @@ import { ADA, BEN, browserOf, joinAs } from "./harness/browser";
 import { guestLink, invitationOf, startMember } from "./harness/guests";
 import { hears } from "./harness/senses";
 
-/** Runs in the page: bundles and mixes lose all that they hold, and all else still comes. */
+/** Runs on the decoder's thread: bundles and mixes lose all that they hold, and all else still comes. */
 function loseMedia(): void {
-  const inWorker = (): void => {
-    const [MEDIA_CHANNEL, MEDIA] = [5, 3];
-    const original = Object.getOwnPropertyDescriptor(MessageEvent.prototype, "data");
-    Object.defineProperty(MessageEvent.prototype, "data", {
-      get(this: MessageEvent): unknown {
-        const isMedia = this.target instanceof RTCDataChannel && this.target.id === MEDIA_CHANNEL;
-        return isMedia ? Uint8Array.of(MEDIA).buffer : original?.get?.call(this);
-      },
-    });
-  };
-  addEventListener("readystatechange", () => document.getElementById("decoder.js")?.append(`;(${inWorker})();`), { once: true, capture: true });
+  const [MEDIA_CHANNEL, MEDIA] = [5, 3];
+  const original = Object.getOwnPropertyDescriptor(MessageEvent.prototype, "data");
+  Object.defineProperty(MessageEvent.prototype, "data", {
+    get(this: MessageEvent): unknown {
+      const isMedia = this.target instanceof RTCDataChannel && this.target.id === MEDIA_CHANNEL;
+      return isMedia ? Uint8Array.of(MEDIA).buffer : original?.get?.call(this);
+    },
+  });
 }
 
 for (const speakerHosts of [true, false])
@@ -41,6 +38,9 @@ for (const speakerHosts of [true, false])
     await sleep(4000);
     const warning = ben.getByText("Cannot hear Ada");
     assert.equal(await warning.count(), 0);
-    await ben.evaluate(loseMedia);
+    await ben
+      .workers()
+      .find((each) => each.url().includes("create_member"))!
+      .evaluate(loseMedia);
     await warning.first().waitFor();
   });

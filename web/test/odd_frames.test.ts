@@ -13,6 +13,7 @@ import { installSlides, reads } from "./harness/slides";
 import { jsonMessage, Tap } from "./harness/tap";
 
 const [MEETING, CHAT] = [14, 15];
+const [VP8, VP9] = [1, 4];
 const [KEY_FLAG_FROM_END, CODEC_FROM_END] = [29, 27];
 
 /** `head` is all of a frame's notice but its data. */
@@ -28,14 +29,19 @@ declare global {
   }
 }
 
-/** Runs in the page. Notes the widest VP8 picture that any decoder is told of. */
+/** Runs in the page. Notes the widest picture that any decoder is told of. */
 function watchDecoders(): void {
   window.widest = 0;
-  const { decode } = VideoDecoder.prototype;
+  const { configure, decode } = VideoDecoder.prototype;
+  VideoDecoder.prototype.configure = function (config) {
+    configure.call(Object.assign(this, { isVp8: config.codec === "vp8" }), config);
+  };
   VideoDecoder.prototype.decode = function (chunk) {
     const bytes = new Uint8Array(chunk.byteLength);
     chunk.copyTo(bytes);
-    if ((bytes[0]! & 1) === 0) window.widest = Math.max(window.widest, bytes[6]! | (bytes[7]! << 8));
+    const vp8 = bytes[0]! & 1 ? 0 : bytes[6]! | (bytes[7]! << 8);
+    const vp9 = bytes[0]! & 4 ? 0 : ((new DataView(bytes.buffer).getUint32(4) >> 12) & 0xffff) + 1;
+    window.widest = Math.max(window.widest, Reflect.get(this, "isVp8") ? vp8 : vp9);
     decode.call(this, chunk);
   };
 }
@@ -78,7 +84,8 @@ test("a page", async (t) => {
           head.length - CODEC_FROM_END,
           head.length - CODEC_FROM_END + 1,
         );
-        if ((data[0]! & 1) === 1 && told < 20)
+        const isKey = head[head.length - KEY_FLAG_FROM_END];
+        if (!isKey && told < 20)
           toBen.tell(unknown, frameOf(head, 1, data), chat(`After false key ${++told}.`));
         return null;
       },
@@ -91,9 +98,20 @@ test("a page", async (t) => {
   await t.test("gives no decoder a huge picture, whatever the frame is marked as", async () => {
     const huge = Buffer.from((await shoot("64x36", 1, 20)).frames[0]!);
     huge.set(concat([write.u16(5000), write.u16(5000)]), 6);
-    for (const key of [0, 1])
+    const hugeVp9 = Buffer.from("824983420138713876000000", "hex"); // 5000 by 5000 too
+    for (const [key, codec, data] of [
+      [0, VP9, hugeVp9],
+      [0, VP8, hugeVp9],
+      [1, VP9, hugeVp9],
+      [1, VP8, huge],
+    ] as const)
       await spoiling(
-        (head) => frameOf(head, key, huge),
+        (head) =>
+          frameOf(head, key, data).fill(
+            codec,
+            head.length - CODEC_FROM_END,
+            head.length - CODEC_FROM_END + 1,
+          ),
         () => tileOf(ben, ADA.name).getByText("cannot show this video").waitFor(),
       );
     assert.ok((await ben.evaluate(() => window.widest)) <= 640);

@@ -105,7 +105,9 @@ test("pictures", async (t) => {
     };
     await ben.reload();
     await eventually("many late frames have come", () => late > 200);
-    const speech = await eventually("speech has its thread", () => ben.workers().find((each) => each.url().endsWith("speech.js")));
+    const speech = await eventually("speech has its thread", () =>
+      ben.workers().find((each) => each.url().endsWith("speech.js")),
+    );
     assert.deepEqual([await ben.evaluate("decoded"), await speech.evaluate("decoded")], [0, 0]);
     toBen.toPage = pass;
     await sees(ben, ADA);

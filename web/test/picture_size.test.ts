@@ -19,7 +19,7 @@ async function encode(size: string, coding: string): Promise<Buffer> {
 }
 
 const h264 = (size: string, flags = "") => encode(size, `-c:v libx264 -preset ultrafast ${flags}-f h264`);
-const isBearable = (frame: { codec: "vp8" | "h264"; data: Uint8Array }) =>
+const isBearable = (frame: { codec: "vp8" | "vp9" | "h264"; data: Uint8Array }) =>
   new PictureRoom().admits({}, frame);
 const bears = (data: Uint8Array) => isBearable({ codec: "h264", data });
 
@@ -28,6 +28,29 @@ test("VP8 is held to the recorder's limit", async () => {
     const data = (await encode(size, "-c:v libvpx -deadline realtime -f ivf")).subarray(44);
     assert.equal(isBearable({ codec: "vp8", data }), size === LARGEST);
   }
+});
+
+test("so is VP9, whose later frames may name sizes too", async () => {
+  for (const size of [LARGEST, TOO_LARGE]) {
+    const data = (
+      await encode(size, "-c:v libvpx-vp9 -pix_fmt yuv420p -deadline realtime -cpu-used 8 -f ivf")
+    ).subarray(44);
+    assert.equal(isBearable({ codec: "vp9", data }), size === LARGEST);
+  }
+  const bearsBits = (bits: string) => {
+    const data = Uint8Array.from(bits.replaceAll(" ", "").padEnd(128, "0").match(/.{8}/g)!, (each) =>
+      parseInt(each, 2),
+    );
+    return isBearable({ codec: "vp9", data });
+  };
+  const [sync, references] = [(0x498342).toString(2).padStart(24, "0"), "0".repeat(8 + 12)];
+  for (const side of [640, 5000]) {
+    const size = (side - 1).toString(2).padStart(16, "0").repeat(2);
+    assert.equal(bearsBits(`1000 0110 00 ${references} 000 ${size}`), side === 640, "a predicted frame");
+    assert.equal(bearsBits(`1000 0101 1 ${sync} 00000000 ${size}`), side === 640, "a hidden intra frame");
+    assert.ok(bearsBits(`1000 0111 ${references} 01 ${size}`), "one that takes a reference's size");
+  }
+  assert.ok(!bearsBits("1001 0110"), "another profile");
 });
 
 test("so is H.264, in every profile", async () => {

@@ -1,14 +1,19 @@
 // Whoever is watched large sends 720 lines, and a shared clip is sent as video, with its sound.
 
 import assert from "node:assert/strict";
+import { spawn } from "node:child_process";
+import { createSocket } from "node:dgram";
+import { once } from "node:events";
+import { openSync } from "node:fs";
+import { join } from "node:path";
 import { test } from "node:test";
 import type { Page } from "playwright-core";
 import type { Frame } from "../src/node/model";
 import { pixelsNamedBy } from "../src/play/picture_size";
 import { isScreen } from "../src/screen/format";
 import { ADA, BEN, button, enter, launch, openTab, recordDevices } from "./harness/browser";
-import { startPair } from "./harness/nodes";
-import { eventually } from "./harness/patience";
+import { execute, program, scratchFolder, startPair, stop } from "./harness/nodes";
+import { eventually, PATIENCE_MS } from "./harness/patience";
 import { hears, hearsNobody } from "./harness/senses";
 import { Tap } from "./harness/tap";
 
@@ -48,6 +53,15 @@ function installClip(hertz: number): void {
   };
 }
 
+/** An even one, as RTP wants. */
+async function freeRtpPort(): Promise<number> {
+  const socket = createSocket("udp4");
+  await once(socket.bind(0, "127.0.0.1"), "listening");
+  const { port } = socket.address();
+  socket.close();
+  return port % 2 ? freeRtpPort() : port;
+}
+
 const showsLines = (page: Page, tile: string, lines: number) =>
   page.waitForFunction(
     ([tile, lines]) =>
@@ -56,7 +70,7 @@ const showsLines = (page: Page, tile: string, lines: number) =>
   );
 
 test("a speaker", async (t) => {
-  const { host, guest } = await startPair(t);
+  const { host, guest, guestState } = await startPair(t);
   const [, microphone] = await recordDevices(ADA);
   const browser = await launch(t, [microphone!]);
   const [ada, ben] = [await openTab(browser), await openTab(browser)];
@@ -75,9 +89,34 @@ test("a speaker", async (t) => {
     await showsLines(ben, ".tile", 360);
     await eventually("a few seconds have come", () => frames.length > 60);
     assert.equal(Math.max(...frames.map(pixelsNamedBy)), 640 * 360);
+    const file = join(scratchFolder(), "ada.ivf");
+    const watch = spawn(program("tidemesh"), ["watch", ADA.name, "--ivf", "--state", guestState], {
+      stdio: ["ignore", openSync(file, "w"), "ignore"],
+    });
+    t.after(() => stop(watch));
+    const isWatchedAt = (lines: number) =>
+      eventually(`ffmpeg decodes ${lines} lines of what watch writes`, async () => {
+        const probed = await execute("ffprobe", [
+          ..."-v error -show_entries frame=height -of csv".split(" "),
+          file,
+        ]).catch(() => null);
+        return probed?.stdout.includes(`frame,${lines}`);
+      });
+    await isWatchedAt(360);
     await ada.keyboard.press("m");
     await showsLines(ben, ".tile", 720);
+    await isWatchedAt(720);
+    await stop(watch);
     await ada.keyboard.press("m");
+    assert.deepEqual(new Set(frames.map(({ codec }) => codec)), new Set(["vp9"]));
+  });
+
+  await t.test("is given to ffmpeg as RTP", async () => {
+    const probe =
+      "ffprobe -v error -protocol_whitelist pipe,udp,rtp -f sdp -read_intervals %+#10 -show_entries frame=height -of csv -";
+    const watch = `${program("tidemesh")} watch ${ADA.name} --video ${await freeRtpPort()} --state ${guestState}`;
+    const { stdout } = await execute("sh", ["-c", `${watch} | ${probe}`], { timeout: PATIENCE_MS });
+    assert.ok(stdout.match(/^frame,(360|720)/gm)!.length >= 5, stdout);
   });
 
   await t.test(

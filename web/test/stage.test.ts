@@ -82,7 +82,11 @@ test("among fourteen cameras", async (t) => {
   const [ninth, twelfth] = [await addVoice(t, sources[8]!, note), await addVoice(t, sources[11]!, note)];
   const browser = await launch(t);
   const page = (
-    await browser.newPage({ viewport: { width: 1280, height: 720 }, permissions: ["camera"], bypassCSP: true })
+    await browser.newPage({
+      viewport: { width: 1280, height: 720 },
+      permissions: ["camera"],
+      bypassCSP: true,
+    })
   ).on("pageerror", assert.ifError);
   page.setDefaultTimeout(PATIENCE_MS);
   await page.addInitScript(installEar);
@@ -116,17 +120,23 @@ test("among fourteen cameras", async (t) => {
     await assertAccessible(page);
   });
 
-  await t.test("speech goes on while the page's thread is held up, for a member and for a guest", async () => {
-    const guest = await openTab(browser);
-    await guest.addInitScript(installNoteMeter);
-    await enter(guest, link, "Gus");
-    twelfth.talks = true;
-    // A page that needed its thread could play only what it had in hand, which is under a second.
-    for (const listener of [page, guest])
-      await eventually("most of three seconds is heard", async () => (await heardWhileHeldUp(listener, 3000)) > 2000);
-    twelfth.talks = false;
-    await guest.close();
-  });
+  await t.test(
+    "speech goes on while the page's thread is held up, for a member and for a guest",
+    async () => {
+      const guest = await openTab(browser);
+      await guest.addInitScript(installNoteMeter);
+      await enter(guest, link, "Gus");
+      twelfth.talks = true;
+      // A page that needed its thread could play only what it had in hand, which is under a second.
+      for (const listener of [page, guest])
+        await eventually(
+          "most of three seconds is heard",
+          async () => (await heardWhileHeldUp(listener, 3000)) > 2000,
+        );
+      twelfth.talks = false;
+      await guest.close();
+    },
+  );
 
   await t.test("the user's own camera is on the first page", async () => {
     await page.keyboard.press("v");

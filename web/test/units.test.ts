@@ -323,14 +323,24 @@ test("Health names the weakest thing that a deadline rests on, and the deadline 
   } as const;
   const proven = { ...stream, deadlineRestsOn: "proof" } as const;
   assert.match(describeBasis([proven]), /not depend on any clock/);
-  assert.match(describeBasis([proven, { ...stream, deadlineRestsOn: "timings" }]), /assumes that the way there and the way back/);
-  assert.match(describeBasis([{ ...stream, deadlineRestsOn: "host" }]), /computer that brings you the meeting/);
+  assert.match(
+    describeBasis([proven, { ...stream, deadlineRestsOn: "timings" }]),
+    /assumes that the way there and the way back/,
+  );
+  assert.match(
+    describeBasis([{ ...stream, deadlineRestsOn: "host" }]),
+    /computer that brings you the meeting/,
+  );
   assert.equal(describeBasis([stream]), "");
   assert.match(explainStream({ ...proven, deadlineNeededMs: 250 }, 150), /longer deadline, of about 250 ms/);
 });
 
 test("a flood of chat does not grow the page without end, and the newest message is shown", () => {
-  const node = { chat: new Signal<ChatMessage[]>(), opened: new Signal(), meeting: new Signal<MeetingState>() };
+  const node = {
+    chat: new Signal<ChatMessage[]>(),
+    opened: new Signal(),
+    meeting: new Signal<MeetingState>(),
+  };
   const chat = new Chat(node as Connection);
   const message = (n: number) =>
     ({ id: `${n}`, order: `${n}`.padStart(9, "0"), state: "received" }) as ChatMessage;

@@ -47,7 +47,7 @@ inline void add_watch_flags(CLI::App& command, media::WatchOptions& options) {
   command.add_option("member", options.member, "A member's name, or the start of its id")
       ->type_name("")
       ->required();
-  auto* ivf = command.add_flag("--ivf", options.ivf, "Write VP8 to standard output, as IVF");
+  auto* ivf = command.add_flag("--ivf", options.ivf, "Write VP8 or VP9 to standard output, as IVF");
   ivf->excludes(add_rtp_port(command, "--video", options.video_port,
                              "Send video as RTP to this port of 127.0.0.1, and print the SDP"),
                 add_rtp_port(command, "--speech", options.speech_port, "The same for speech"));

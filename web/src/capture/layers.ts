@@ -1,5 +1,5 @@
 /**
- * Names the reference of each frame that leaves a VP8 encoder in L1T3 mode, whose layers run 0 2 1 2.
+ * Names the reference of each frame that leaves libvpx in L1T3 mode, whose layers run 0 2 1 2.
  * A base frame refers to the last base frame, and any other to the newest frame of a lower layer.
  */
 export class Layers {

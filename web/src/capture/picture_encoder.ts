@@ -1,7 +1,8 @@
 import type { OwnFrame, Size } from "../node/model";
+import { VP9 } from "../play/codec_name";
 import type { Layers } from "./layers";
 import { bytesOf } from "./read_track";
-import { Cadence, fit, Overspend } from "./video_plan";
+import { Cadence, fit, Overspend, PIXELS } from "./video_plan";
 
 // Viewers ask for key frames. These few more serve a recorder that does not.
 const KEY_FRAME_EVERY_MS = 10_000;
@@ -13,10 +14,14 @@ const MAX_AWAITED = 16;
 const ROUNDING_US = 1000;
 
 // Layers describes libvpx. Another encoder may choose other references, so it is given no layers to choose among.
-const WAYS = [
-  { hardwareAcceleration: "prefer-software", scalabilityMode: "L1T3" },
-  { hardwareAcceleration: "no-preference" },
+const LAYERED = { hardwareAcceleration: "prefer-software", scalabilityMode: "L1T3" } as const;
+const BY_VP8 = [
+  { codec: "vp8", ...LAYERED },
+  { codec: "vp8", hardwareAcceleration: "no-preference" },
 ] as const;
+// VP9 gains 0.9 dB, and encodes 720 lines on two thirds of the processor. Thumbnails are decoded forty at a time,
+// which VP8 does for less. See journal/sharp-speaker.md.
+const WAYS = { video: [{ codec: VP9, ...LAYERED }, ...BY_VP8], thumbnail: BY_VP8 } as const;
 
 /** A picture that the encoder has, and has given nothing for. */
 interface Awaited {
@@ -35,7 +40,7 @@ export interface EncoderWatcher {
   allowsKeyFrame(pixels: number, bytes: number): boolean;
 }
 
-/** Encodes one size of a camera as VP8, in three temporal layers. */
+/** Encodes one size of a camera, in three temporal layers. */
 export class PictureEncoder {
   private readonly overspend = new Overspend();
   private readonly cadence = new Cadence();
@@ -61,7 +66,7 @@ export class PictureEncoder {
 
   /** This browser has no encoder that will do. */
   get failed(): boolean {
-    return this.way >= WAYS.length;
+    return this.way >= WAYS[this.size].length;
   }
 
   /** Zero pauses the encoder. */
@@ -123,13 +128,10 @@ export class PictureEncoder {
     const resized = width !== this.config?.width || height !== this.config.height;
     if (resized) this.requestKeyFrame();
     if (resized || bitrate !== this.config?.bitrate || this.fps !== this.config.framerate) {
-      const rate = {
-        bitrate,
-        bitrateMode: "constant",
-        framerate: this.fps,
-        latencyMode: "realtime",
-      } as const;
-      this.config = { codec: "vp8", width, height, ...rate, ...WAYS[this.way] };
+      // A variable rate gains that 0.9 dB at 720 lines. Its key frames are twice as large, so smaller sizes do without.
+      const bitrateMode = this.pixels > PIXELS.full ? "variable" : "constant";
+      const rate = { bitrate, bitrateMode, framerate: this.fps, latencyMode: "realtime" } as const;
+      this.config = { width, height, ...rate, ...WAYS[this.size][this.way]! };
       this.encoder.configure(this.config);
     }
     return this.encoder;
@@ -149,6 +151,7 @@ export class PictureEncoder {
     const { capturedAt } = picture;
     const refersBack = this.layers.refersBack(key, layer);
     this.overspend.spend(chunk.byteLength, this.targetKbps, capturedAt);
-    this.send({ track: this.size, codec: "vp8", key, layer, refersBack, capturedAt, data: bytesOf(chunk) });
+    const codec = this.config!.codec === VP9 ? "vp9" : "vp8";
+    this.send({ track: this.size, codec, key, layer, refersBack, capturedAt, data: bytesOf(chunk) });
   }
 }

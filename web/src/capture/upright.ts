@@ -1,6 +1,6 @@
 /**
  * Draws pictures as their viewer should see them. A phone's camera gives them on their side or mirrored, with
- * a note of that, which VP8 cannot carry. Safari keeps the note to itself, but heeds it when it draws a video.
+ * a note of that, which no codec can carry. Safari keeps the note to itself, but heeds it when it draws a video.
  */
 export class Upright {
   private pen: OffscreenCanvasRenderingContext2D | undefined;

@@ -343,9 +343,12 @@ export class GuestConnection extends Connection {
   private async say({ text, file, audience }: Extract<Action, { do: "say" }>): Promise<boolean> {
     const company = companyOf(this.audience);
     if ((audience ?? company) !== company)
-      return this.refuse("you are in another room now, so that was not sent; send it again if it is meant for this one");
+      return this.refuse(
+        "you are in another room now, so that was not sent; send it again if it is meant for this one",
+      );
     if (company === MAIN_ROOM) return this.post(this.author.say(text, this.seen.toName(), file), !file);
-    if (file) return this.refuse("files go to the whole meeting, so they can be sent only from the main room");
+    if (file)
+      return this.refuse("files go to the whole meeting, so they can be sent only from the main room");
     const readers = this.rooms?.people.map(({ id }) => id) ?? [];
     const parts = await this.roomChat.enclose(company, readers, asTyped(text, true));
     const last = this.seen.toName().slice(0, 1);
@@ -568,8 +571,7 @@ export class GuestConnection extends Connection {
   /** Its refusal goes into the meeting's log, where the chairs see it. */
   private beRefusedBy(line: Line): void {
     this.trouble = this.joined ? PROBLEMS.full : PROBLEMS.fullForLobby;
-    if (this.joined && line !== this.refusedBy && line !== this.left)
-      this.arriveAt((this.refusedBy = line));
+    if (this.joined && line !== this.refusedBy && line !== this.left) this.arriveAt((this.refusedBy = line));
   }
 
   private settleIn(): void {

@@ -65,7 +65,8 @@ let started: Promise<Decoder>;
 const feeds = new Map<number, Feed>();
 
 function tellFeed(decoder: Decoder, line: number, message: ToFeed): void {
-  const received = (at: number, relayedBytes: number): void => tell({ type: "received", line, at, relayedBytes });
+  const received = (at: number, relayedBytes: number): void =>
+    tell({ type: "received", line, at, relayedBytes });
   if (!feeds.has(line)) feeds.set(line, new Feed(decoder, line, clock, received));
   feeds.get(line)!.handle(message);
   if (message.type === "end") feeds.delete(line);

@@ -40,7 +40,8 @@ export class Feed {
 
   handle(message: ToFeed): void {
     if (message.type === "message") this.take(message.bytes);
-    if (message.type === "channel") readChannel((this.channel = message.channel), (bytes) => this.take(bytes));
+    if (message.type === "channel")
+      readChannel((this.channel = message.channel), (bytes) => this.take(bytes));
     if (message.type === "terms") Object.assign(this.hostsClock, message.clock);
     if (message.type === "terms") this.isTaken = message.isTaken;
     if (message.type !== "end") return;

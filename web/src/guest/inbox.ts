@@ -40,8 +40,7 @@ export class Inbox {
     const sleep = new SleepWatch(deadlineMs, readClocks());
     this.worker.onmessage = ({ data }: MessageEvent<FromDecoder>) => {
       sleep.note(readClocks());
-      if (data.type === "frames")
-        return data.frames.forEach((each) => !sleep.isStale(each) && play(each));
+      if (data.type === "frames") return data.frames.forEach((each) => !sleep.isStale(each) && play(each));
       if (data.type === "received") {
         const line = this.feeding.get(data.line);
         return line && this.received.raise({ ...data, line });

@@ -33,12 +33,11 @@ function writeText({
 }: PlainFrame): Bytes {
   const reference = Math.min(refersBack, LONG_REFERENCE);
   const leadUs = Math.floor(1000 * Math.max(0, Math.min(captureLead, MAX_LEAD_MS)));
-  const more = 4 * leadUs + Number(keyNumber > 0);
+  const code = CODECS.indexOf(codec);
+  const more = 8 * leadUs + (code & 4) + Number(keyNumber > 0);
   const ticks = Math.floor(sentAt * 10);
   return concat([
-    write.u8(
-      Number(key) | (layer << 1) | (CODECS.indexOf(codec) << 3) | (reference << 5) | (more > 0 ? 128 : 0),
-    ),
+    write.u8(Number(key) | (layer << 1) | ((code & 3) << 3) | (reference << 5) | (more > 0 ? 128 : 0)),
     write.varint(ticks < 0 ? -2 * ticks - 1 : 2 * ticks),
     write.varint(Math.ceil(Math.max(0, Math.min(sincePrevious, MAX_SINCE_PREVIOUS_MS)))),
     ...(reference === LONG_REFERENCE ? [write.varint(refersBack)] : []),
@@ -56,11 +55,11 @@ function readText(from: Reader): PlainFrame {
   return {
     key: (flags & 1) === 1,
     layer: (flags >> 1) & 3,
-    codec: CODECS[(flags >> 3) & 3]!,
+    codec: CODECS[((flags >> 3) & 3) | (more & 4)] ?? "opaque",
     sentAt: (zigzag % 2 ? -(zigzag + 1) : zigzag) / 20,
     sincePrevious,
     refersBack,
-    captureLead: Math.floor(more / 4) / 1000,
+    captureLead: Math.floor(more / 8) / 1000,
     keyNumber: more % 2 ? from.varint() : 0,
     data: from.bytes(),
   };

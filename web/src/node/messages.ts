@@ -27,7 +27,7 @@ import type {
 const VERSION = 1;
 const MAX_CAPTURE_LEAD_MS = 1000;
 const SILENT_LEVEL = 127;
-export const CODECS: Codec[] = ["opaque", "vp8", "h264", "opus"];
+export const CODECS: Codec[] = ["opaque", "vp8", "h264", "opus", "vp9"];
 export const TRACKS: Track[] = ["video", "speech", "thumbnail"];
 const STATES: StreamState[] = ["connecting", "playing", "thinned", "shed", "too_far", "unreachable"];
 // In place of a stream. The source's run comes next.

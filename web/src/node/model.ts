@@ -9,7 +9,7 @@ export type PeerId = string;
 /** A thumbnail is a camera's picture once more, small. */
 export type Track = "video" | "speech" | "thumbnail";
 export type Size = Exclude<Track, "speech">;
-export type Codec = "opaque" | "vp8" | "h264" | "opus";
+export type Codec = "opaque" | "vp8" | "h264" | "opus" | "vp9";
 
 export interface FrameInfo {
   key: boolean;

@@ -1,6 +1,7 @@
 // A few hundred bytes can tell a decoder to set gigabytes aside, so a frame's claims are read before it sees them.
 
 import type { Frame } from "../node/model";
+import { vp9Pixels } from "./vp9";
 
 // As in the recorder: a little over 4K.
 const MAX_PIXELS = 4096 * 2304;
@@ -12,7 +13,7 @@ const OWN_BYTES = 32 << 20;
 const STOCK_BYTES = 512 << 20;
 // Beside those that it refers to: the one that it is making, and those that are in use.
 const SPARE_PICTURES = 4;
-const VP8_REFERENCES = 3;
+const [VP8_REFERENCES, VP9_REFERENCES] = [3, 8];
 const [H264_SPS, H264_SUBSET_SPS] = [7, 15];
 const PLAIN_PROFILES = [66, 77, 88];
 const HIGH_PROFILES = [44, 100, 110, 122, 244];
@@ -32,6 +33,7 @@ function claimFor(pixels: number, references: number, bytesPerPixel = 1.5): Clai
 /** The most that the frame names, or zero. Any frame may name a size, whatever it is marked as. */
 function claimOf({ codec, data }: Pick<Frame, "codec" | "data">): Claim {
   if (codec === "vp8") return claimFor(vp8Pixels(data), VP8_REFERENCES);
+  if (codec === "vp9") return claimFor(vp9Pixels(data), VP9_REFERENCES);
   let most = claimFor(0, 0);
   for (const unit of codec === "h264" ? h264Units(data) : []) {
     const type = unit[0]! & 0x1f;

@@ -62,10 +62,7 @@ export class Players {
   }
 
   lastSpokeAt(id: PeerId): number {
-    return Math.max(
-      this.of(id)?.spokeAt ?? -Infinity,
-      this.node.field?.lastSpokeAt(id) ?? -Infinity,
-    );
+    return Math.max(this.of(id)?.spokeAt ?? -Infinity, this.node.field?.lastSpokeAt(id) ?? -Infinity);
   }
 
   isSpeaking(id: PeerId, now: number): boolean {

@@ -1,4 +1,4 @@
-import type { Frame } from "../node/model";
+import type { Codec, Frame } from "../node/model";
 import { Backlog } from "./backlog";
 import { BEAT_MS } from "./beat";
 import { codecName } from "./codec_name";
@@ -6,6 +6,7 @@ import { type Manner, PictureQueue } from "./picture_queue";
 import { PictureRoom, pixelsNamedBy } from "./picture_size";
 import { References } from "./references";
 import type { Timeline } from "./timeline";
+import { asOneFrame } from "./vp9";
 
 // A computer that falls behind leaves out the upper layers, which is exact. Only then does it break the chain.
 const MAX_BACKLOG = { upper: 4, base: 12 };
@@ -31,6 +32,8 @@ export class VideoPlayer {
   private decoder: VideoDecoder | null = null;
   private backlog = new Backlog();
   private config: { codec: string; hardwareAcceleration: HardwareAcceleration } | null = null;
+  /** The decoder's, whichever a later frame says that it has. */
+  private codec: Codec = "opaque";
   /** The ways of decoding a codec that have been refused, or have let it down. */
   private readonly failed = new Set<string>();
   private unplayable = false;
@@ -58,12 +61,12 @@ export class VideoPlayer {
   take(frame: Frame): boolean {
     if (frame.key) this.prepareDecoder(frame);
     else if (this.isOtherSize(frame) || this.isSpared(frame)) return true;
-    // By the decoder's codec, whichever the frame says that it has.
-    const codec = this.config?.codec === "vp8" ? "vp8" : "h264";
+    const { codec } = this;
     if (this.config && !pictureRoom.admits(this, { codec, data: frame.data })) this.refuse();
     if (this.unplayable) return true;
     const type = frame.key ? "key" : "delta";
-    const chunk = new EncodedVideoChunk({ type, timestamp: frame.capturedAt * 1000, data: frame.data });
+    const data = codec === "vp9" ? asOneFrame(frame.data) : frame.data;
+    const chunk = new EncodedVideoChunk({ type, timestamp: frame.capturedAt * 1000, data });
     if (this.backlog.heldMs(MAX_BACKLOG.base, performance.now()) > HUNG_AFTER_MS) this.fail();
     const behind = Math.max(this.backlog.size, this.decoder?.decodeQueueSize ?? 0);
     const now = performance.now();
@@ -111,7 +114,7 @@ export class VideoPlayer {
     }
   }
 
-  /** VP8 and H.264 decode to the same pixels everywhere, so the choice of a decoder is only one of cost. */
+  /** All these codecs decode to the same pixels everywhere, so the choice of a decoder is only one of cost. */
   private prepareDecoder(key: Frame): void {
     const codec = codecName(key);
     const ways: HardwareAcceleration[] = ["prefer-software", "no-preference"];
@@ -121,6 +124,7 @@ export class VideoPlayer {
     if (codec === this.config?.codec && hardwareAcceleration === this.config.hardwareAcceleration) return;
     this.closeDecoder();
     this.unplayable = false;
+    this.codec = key.codec;
     this.config = { codec, hardwareAcceleration };
     this.decoder = new VideoDecoder({
       output: (picture) => this.keep(picture),

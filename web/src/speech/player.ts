@@ -85,6 +85,7 @@ export class SpeechPlayer {
       now + clock.leadMs + this.origin - clock.origin,
       now,
     );
-    if (start !== null) this.outlet.play({ source: part.source, samples, start: sampleAt(start - this.origin) });
+    if (start !== null)
+      this.outlet.play({ source: part.source, samples, start: sampleAt(start - this.origin) });
   }
 }

@@ -51,7 +51,8 @@ function take(frame: Frame): void {
   const player = players.get(source)!;
   player.timeline.neededByPictures = terms.sources.get(source)?.neededByPictures ?? 0;
   // The first news after a pause waits only for this frame's sound.
-  if (untold.size === 0) setTimeout(tell, Math.max(toldAt + TELLS_EVERY_MS - clock.now(), TELLS_EVERY_MS / 10));
+  if (untold.size === 0)
+    setTimeout(tell, Math.max(toldAt + TELLS_EVERY_MS - clock.now(), TELLS_EVERY_MS / 10));
   untold.set(source, untold.get(source) ?? 0);
   if (!player.take(frame)) untold.set(source, untold.get(source)! + 1);
 }

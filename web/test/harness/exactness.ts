@@ -1,12 +1,14 @@
 import assert from "node:assert/strict";
 import type { Page } from "playwright-core";
 import type { Frame } from "../../src/node/model";
+import { codecName } from "../../src/play/codec_name";
 import { References } from "../../src/play/references";
 
 /** The SHA-256 of each picture that a fresh decoder makes of these frames. */
 function decodeAll(page: Page, frames: Frame[]): Promise<string[]> {
   const chunks = frames.map(({ key, data }) => ({ key, data: [...data] }));
-  return page.evaluate(async (chunks) => {
+  const given = { codec: codecName(frames[0]!)!, chunks };
+  return page.evaluate(async ({ codec, chunks }) => {
     const hash = async (picture: VideoFrame) => {
       const pixels = new Uint8Array(picture.allocationSize());
       await picture.copyTo(pixels);
@@ -15,7 +17,7 @@ function decodeAll(page: Page, frames: Frame[]): Promise<string[]> {
     };
     const hashes: Promise<string>[] = [];
     const decoder = new VideoDecoder({ output: (picture) => hashes.push(hash(picture)), error: reportError });
-    decoder.configure({ codec: "vp8" });
+    decoder.configure({ codec });
     for (const { key, data } of chunks)
       decoder.decode(
         new EncodedVideoChunk({ type: key ? "key" : "delta", timestamp: 0, data: Uint8Array.from(data) }),
@@ -23,7 +25,7 @@ function decodeAll(page: Page, frames: Frame[]): Promise<string[]> {
     await decoder.flush();
     decoder.close();
     return Promise.all(hashes);
-  }, chunks);
+  }, given);
 }
 
 /** Drops frames of the upper layers. Each picture that can still be shown must be the same as without loss. */

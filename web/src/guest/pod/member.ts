@@ -105,7 +105,10 @@ export class Member {
       this.wake.at = Infinity;
       this.obey();
     };
-    this.wake = { at, timer: at === Infinity ? undefined : setTimeout(again, Math.ceil(at - this.feed.clock.now())) };
+    this.wake = {
+      at,
+      timer: at === Infinity ? undefined : setTimeout(again, Math.ceil(at - this.feed.clock.now())),
+    };
   }
 
   private forget(link: number): void {

@@ -50,15 +50,7 @@ export class Relaying extends RelayingChoice {
     }
     if (kbps === null || !host || !feeding.includes(host) || this.pods.has(host) || isWebDoor(host.door))
       return;
-    this.pods.set(
-      host,
-      new Pod(
-        host,
-        this.inbox,
-        kbps,
-        () => this.reflectors(host),
-      ),
-    );
+    this.pods.set(host, new Pod(host, this.inbox, kbps, () => this.reflectors(host)));
   }
 
   /** Open members that have had this page's checks, as those have which lead to a member behind a NAT. */
