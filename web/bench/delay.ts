@@ -1,13 +1,16 @@
-// Camera-to-screen delay and lip sync: web/run bench/delay.ts [SECONDS]
+// Camera-to-screen delay and lip sync: web/run bench/delay.ts [SECONDS [CORES]]
 // One browser in Miami and one in Washington, which can reach each other only through a relay, at 2% loss.
+// Each browser is kept to so many cores of its own.
 
 import { joinAs } from "../test/harness/browser";
 import { startDemo } from "../test/harness/nodes";
+import { confined, CORES } from "./cores";
 import { owning, quantile, report } from "./script";
 import { listenForBeeps, type Sighting, watchPictures } from "./studio";
 import { delayOf, OTHERS_TILES, scorePictures, studioTab } from "./viewing";
 
 const SECONDS = Number(process.argv[2] ?? 60);
+const CORES_EACH = Number(process.argv[3] ?? 0);
 const WARM_UP_MS = 8000;
 
 /** How far each beep was heard ahead of the picture that was made with it. */
@@ -20,7 +23,12 @@ function soundLeads(beeps: Sighting[], pictures: Sighting[]): number[] {
 
 await owning(async (owner) => {
   const demo = await startDemo(owner, "--speakers 0 --guests 2 --strict-nat");
-  const [talker, listener] = await Promise.all([studioTab(owner, true), studioTab(owner, false)]);
+  const chromium = (place: number) =>
+    CORES_EACH ? confined("chromium", CORES.slice(place * CORES_EACH).slice(0, CORES_EACH)) : undefined;
+  const [talker, listener] = await Promise.all([
+    studioTab(owner, true, chromium(0)),
+    studioTab(owner, false, chromium(1)),
+  ]);
   await Promise.all([joinAs(talker, demo.pages[0], "Talker"), joinAs(listener, demo.pages[1]!, "Listener")]);
   await listener.waitForTimeout(WARM_UP_MS);
   await listener.evaluate(listenForBeeps);

@@ -6,36 +6,27 @@
 // $CAMERA and $MICROPHONE name a .y4m and a .wav for Chromium's devices. $SCREENSHOTS names a folder.
 
 import { spawn } from "node:child_process";
-import { writeFileSync } from "node:fs";
 import { setPriority } from "node:os";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Page } from "playwright-core";
-import { launch, onPath } from "../test/harness/browser";
+import puppeteer from "puppeteer-core";
 import { shoot } from "../test/harness/cameras";
 import { openFirefox } from "../test/harness/firefox";
 import { startGallery } from "../test/harness/gallery";
 import { invitationOf, LOSE_2_PERCENT, spoilNetwork, startMember } from "../test/harness/guests";
-import { execute, scratchFolder, stop } from "../test/harness/nodes";
+import { stop } from "../test/harness/nodes";
 import type { Owner } from "../test/harness/patience";
 import { installEar } from "../test/harness/senses";
 import { installNoteMeter } from "../test/harness/voices";
-import { browserSeconds, read } from "./processor";
+import { confine, confined, CORES } from "./cores";
+import { browserSeconds } from "./processor";
 import { owning, quantile, report } from "./script";
 import { busiestThreads, threadSeconds } from "./threads";
 
 const SECONDS = Number(process.env.SECONDS_MEASURED ?? 20);
 const SETTLE_MS = 10_000;
 const VIEWPORT = { width: 1366, height: 768 };
-
-const CORES = read("self/status")
-  .match(/Cpus_allowed_list:\s*(\S+)/)![1]!
-  .split(",")
-  .flatMap((range) => {
-    const [first, last = first] = range.split("-").map(Number) as [number, number?];
-    return Array.from({ length: last - first + 1 }, (_, i) => first + i);
-  });
-const confine = (pid: number, cores: number[]) => execute("taskset", ["-apc", cores.join(), String(pid)]);
 
 /** Runs in the page. Counts the refreshes of the screen at which each canvas had been painted anew. */
 function countPaintings(): void {
@@ -75,12 +66,12 @@ function readPage() {
 }
 
 async function openBrowser(owner: Owner, name: string, cores: number[]): Promise<Page> {
-  const executablePath = join(scratchFolder(), "browser");
-  const path = onPath(name === "firefox" ? "firefox-esr" : name);
-  writeFileSync(executablePath, `#!/bin/sh\nexec taskset -c ${cores} ${path} "$@"\n`, { mode: 0o755 });
+  const executablePath = confined(name === "firefox" ? "firefox-esr" : name, cores);
   const scripts = [installNoteMeter, countPaintings];
+  // A driver that is told of each message on the page's WebSocket takes a tenth of a core for that.
+  const options = { executablePath, defaultViewport: VIEWPORT, networkEnabled: false };
   if (name === "firefox") {
-    const fox = await openFirefox(owner, { executablePath, defaultViewport: VIEWPORT });
+    const fox = await openFirefox(owner, options);
     for (const script of scripts) await fox.evaluateOnNewDocument(script);
     return fox as unknown as Page;
   }
@@ -89,14 +80,18 @@ async function openBrowser(owner: Owner, name: string, cores: number[]): Promise
     ...(CAMERA ? [`--use-file-for-fake-video-capture=${CAMERA}`] : []),
     ...(MICROPHONE ? [`--use-file-for-fake-audio-capture=${MICROPHONE}`] : []),
   ];
-  const browser = await launch(owner, devices, executablePath);
-  const page = await browser.newPage({
-    bypassCSP: true,
-    permissions: ["camera", "microphone"],
-    viewport: VIEWPORT,
-  });
-  for (const script of [installEar, ...scripts]) await page.addInitScript(script);
-  return page;
+  const args = [
+    "--no-sandbox",
+    "--use-fake-device-for-media-stream",
+    "--use-fake-ui-for-media-stream",
+    ...devices,
+  ];
+  const browser = await puppeteer.launch({ ...options, args });
+  owner.after(() => browser.close());
+  const page = await browser.newPage();
+  await page.setBypassCSP(true);
+  for (const script of [installEar, ...scripts]) await page.evaluateOnNewDocument(script);
+  return page as unknown as Page;
 }
 
 async function measure(label: string, page: Page): Promise<void> {

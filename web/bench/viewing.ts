@@ -12,8 +12,8 @@ const FREEZE_MS = 1000 / 30 + 150;
 export const OTHERS_TILES = ".tile .picture:not([hidden]) video:not(.mirrored)";
 
 /** A browser of its own, with the studio for its devices. */
-export async function studioTab(owner: Owner, talks: boolean): Promise<Page> {
-  const browser = await launch(owner, ["--autoplay-policy=no-user-gesture-required"]);
+export async function studioTab(owner: Owner, talks: boolean, executablePath?: string): Promise<Page> {
+  const browser = await launch(owner, ["--autoplay-policy=no-user-gesture-required"], executablePath);
   const page = await browser.newPage({ bypassCSP: true, permissions: ["camera", "microphone"] });
   await page.addInitScript(installStudio, talks);
   for (const script of [installEar, chooseWholeGallery]) await page.addInitScript(script);

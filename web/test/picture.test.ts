@@ -37,10 +37,6 @@ test("pictures", async (t) => {
   const [fromAda, adasAddress] = await Tap.before(t, host.page);
   const [toBen, bensAddress] = await Tap.before(t, guest.page);
   await Promise.all([ada, ben].map((page) => page.addInitScript(spyOnCodecs)));
-  await ben.route("**/speech.js", async (route) => {
-    const response = await route.fetch();
-    await route.fulfill({ response, body: `(${spyOnCodecs})();${await response.text()}` });
-  });
   await Promise.all([joinAs(ada, adasAddress, ADA.name), enter(ben, bensAddress, BEN.name)]);
   await button(ben, "Unmute").click();
   await sees(ben, ADA);
@@ -104,10 +100,12 @@ test("pictures", async (t) => {
       return message;
     };
     await ben.reload();
-    await eventually("many late frames have come", () => late > 200);
     const speech = await eventually("speech has its thread", () =>
       ben.workers().find((each) => each.url().endsWith("speech.js")),
     );
+    await speech.evaluate(spyOnCodecs);
+    late = 0;
+    await eventually("many late frames have come", () => late > 200);
     assert.deepEqual([await ben.evaluate("decoded"), await speech.evaluate("decoded")], [0, 0]);
     toBen.toPage = pass;
     await sees(ben, ADA);
