@@ -60,7 +60,7 @@ TEST(Ivf, APagesCameraIsWrittenAsVp9UntilItsCodecChanges) {
   IvfWriter writer;
   const Bytes file = writer.write(kVp9, key, Instant{}).value();
   Reader reader{ByteView{file}.subspan(8)};
-  EXPECT_EQ(as_text(reader.bytes(4)), "VP90");
+  EXPECT_THAT(reader.bytes(4), testing::ElementsAre('V', 'P', '9', '0'));
   EXPECT_EQ(reader.u16(), 640);
   EXPECT_EQ(reader.u16(), 360);
   EXPECT_THAT(writer.write(kVp8, key, Instant{1s}).error().message, HasSubstr("changed from VP9 to VP8"));

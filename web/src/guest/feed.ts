@@ -6,6 +6,7 @@ import type { Decoder } from "./decoder";
 import type { Bytes } from "./keys";
 import { readTold } from "./messages";
 import type { Member } from "./pod/member";
+import { readChannel } from "./read_channel";
 
 // The page asks every 25 ms whether its host has fallen silent.
 const TELLS_EVERY_MS = 20;
@@ -57,11 +58,4 @@ export class Feed {
     member?.obey();
     if (at >= this.toldAt + TELLS_EVERY_MS) this.tellReceived((this.toldAt = at), member?.relayedBytes ?? 0);
   }
-}
-
-/** Text, which no node or page sends, counts as an empty message. */
-export function readChannel(channel: RTCDataChannel, take: (bytes: Bytes) => void): void {
-  channel.binaryType = "arraybuffer";
-  channel.onmessage = ({ data }: MessageEvent<ArrayBuffer | string>): void =>
-    take(new Uint8Array(typeof data === "string" ? new ArrayBuffer(0) : data));
 }

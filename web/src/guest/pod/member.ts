@@ -2,10 +2,11 @@
 // src/receive/pod decides. pod.ts is the page's side, which alone can make connections.
 
 import { Reader } from "../../node/bytes";
+import type { ThreadClock } from "../../thread_clock";
 import type { Wasm } from "../../wasm";
-import { type Feed, readChannel } from "../feed";
 import type { Bytes } from "../keys";
 import { ask } from "../messages";
+import { readChannel } from "../read_channel";
 
 // In the order of pod::Member::Command::Kind.
 const KINDS = ["open", "connect", "close", "copy", "word", "receipt"] as const;
@@ -25,6 +26,14 @@ export interface MemberCalls {
   note_open(member: number, link: number, rttMs: number): void;
   poll_commands(member: number, now: number): number;
   relayed_bytes(member: number): number;
+}
+
+/** As much of feed.ts as a member needs. */
+interface Feed {
+  readonly clock: ThreadClock;
+  readonly aheadMs: number;
+  /** To and from the host. */
+  readonly channel: RTCDataChannel | undefined;
 }
 
 export type ToMember =
