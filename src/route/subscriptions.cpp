@@ -35,8 +35,11 @@ Duration onward(const StreamRoute& stream, Duration left) {
 }
 
 // After a long outage there is no picture left to keep going, and all streams would come back in one rush.
+// A standby may be sent to the source by its new viewers before it has given up the gateway itself.
 FrameNumber resume_at(Instant now, const StreamRoute& stream) {
-  return !stream.feeding() && now - stream.pushed_at < kResumeWithin ? stream.next_frame : 0;
+  const Duration quiet_for = now - stream.pushed_at;
+  const bool has_stopped = !stream.feeding() || quiet_for > 2 * stream.frame_interval;
+  return has_stopped && quiet_for < kResumeWithin ? stream.next_frame : 0;
 }
 
 // A stream comes twice while it moves, and spares take half a second to give way. One at a time may always.
