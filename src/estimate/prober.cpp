@@ -100,6 +100,12 @@ double longest_probe(const LineEstimator& line, std::optional<Rate> cap) {
                   kLongestProbeBytes);
 }
 
+// The bytes of a probe that empties the bucket. Nothing if a lull cannot save up for so many.
+std::optional<double> probe_through(const Bucket& bucket, const LineEstimator& line) {
+  const double bytes = bucket.most_depth() + kFewestDatagrams * kSmallestBytes;
+  return bytes < line.rate().bytes_in(kLongestAfterLull) ? std::optional{bytes} : std::nullopt;
+}
+
 bool is_vague(const LineEstimator& line) { return line.error() > kWantedError / 2; }
 
 }  // namespace
@@ -134,7 +140,8 @@ std::vector<size_t> Prober::poll_probe(Instant now, LineEstimator& line, std::op
   if ((held_back && bytes < before_fall_->bytes_in(kShortestPart)) ||
       (cap && !fits_cap(now, line, bytes, *cap)) || !has_room(now, line, bytes, cap.has_value())) {
     round_->caution.reset();
-    if (now > round_->ready_at + kShrinkCheckEvery) end_round(now, line, cap);
+    // On a starved line, only the lull that begins a round makes room.
+    if (now > round_->ready_at + kShrinkCheckEvery || is_lull_due(now, line)) end_round(now, line, cap);
     return {};
   }
   round_->bytes = std::min(round_->bytes, bytes);
@@ -155,18 +162,19 @@ bool Prober::is_starved(Instant now, const LineEstimator& line) const {
 // little, later lulls make room for a probe that only a better line would let through.
 void Prober::begin_lull(Instant now, const LineEstimator& line) {
   if (bucket_.depth() < kMaxDatagramBytes || !is_starved(now, line)) return;
-  const double through = bucket_.most_depth() + kFewestDatagrams * kSmallestBytes;
-  const bool is_shallow = through < line.rate().bytes_in(kLongestAfterLull);
   // The leeway's last look must not be held up.
   const bool is_first =
       lull_at_ == kLongAgo && leeway_.is_open(now) == leeway_.is_open(now + 2 * kLongestLull);
-  const Duration pause = std::clamp((now - line.changed_at()) / 3, kLeastBetweenLulls, kLongestPause);
-  const bool is_due =
-      is_shallow && was_emptied_after_lull_ && !leeway_.is_open(now) && now > lull_at_ + pause;
-  if (!is_first && !is_due) return;
-  if (is_shallow) round_->bytes = through;
+  if (!is_first && !is_lull_due(now, line)) return;
+  round_->bytes = probe_through(bucket_, line).value_or(round_->bytes);
   round_->lull_bytes = std::max(round_->bytes, is_first ? line.rate().bytes_in(kTellingLull) : 0);
   lull_at_ = now;
+}
+
+bool Prober::is_lull_due(Instant now, const LineEstimator& line) const {
+  const Duration pause = std::clamp((now - line.changed_at()) / 3, kLeastBetweenLulls, kLongestPause);
+  return was_emptied_after_lull_ && !leeway_.is_open(now) && now > lull_at_ + pause &&
+         bucket_.depth() >= kMaxDatagramBytes && is_starved(now, line) && probe_through(bucket_, line);
 }
 
 std::vector<size_t> Prober::probe_after_lull(Instant now, LineEstimator& line, std::optional<Rate> cap) {

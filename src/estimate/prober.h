@@ -89,6 +89,7 @@ class Prober {
 
   std::optional<Round> begin_round(Instant now, const LineEstimator& line, std::optional<Rate> cap);
   bool is_starved(Instant now, const LineEstimator& line) const;
+  bool is_lull_due(Instant now, const LineEstimator& line) const;
   void begin_lull(Instant now, const LineEstimator& line);
   std::vector<size_t> probe_after_lull(Instant now, LineEstimator& line, std::optional<Rate> cap);
   std::vector<size_t> launch(Instant now, LineEstimator& line, std::optional<Rate> cap, double padding);
