@@ -24,8 +24,9 @@ class LoadProbe {
   // If that is known to be short. A small share of it is then load enough.
   void set_downlink(std::optional<Rate> rate);
 
-  // A queue on the uplink can make only a source's own frames late.
+  // A queue on the uplink can make only a source's own frames late, and a gateway's as far as it moves.
   void set_source(bool is_source) { is_source_ = is_source; }
+  void set_gateway(bool is_gateway) { is_gateway_ = is_gateway; }
 
   void handle(Instant now, Peer from, const AskLoad& ask) { sender_.oblige(now, from, ask); }
   void handle(Instant arrived, Peer from, const Load& load);
@@ -57,6 +58,11 @@ class LoadProbe {
     int count = 0;
     Instant first_at = kNever;  // when they came
     Instant last_at = kLongAgo;
+    std::array<Duration, 4> runners_up{Duration::max(), Duration::max(), Duration::max(), Duration::max()};
+
+    void add(Instant arrived, Duration delay);
+    // Between its quickest timings, and so about how far the least may lie above the true floor.
+    Duration gap() const;
   };
   struct Arrival {
     Instant at = kLongAgo;
@@ -113,6 +119,7 @@ class LoadProbe {
   bool vouch(Instant now, Direction direction, Peer peer);
   void conclude_overrun(Instant now, Direction direction, Lighter lighter);
   bool is_only_peer(Peer peer) const;
+  bool costs_frames(Direction direction) const;
   bool wants_second_opinion(Instant now, Direction direction) const;
   bool has_risen_lately(Instant now, Direction direction) const;
   std::optional<Rate> known_line(Instant now, Direction direction, Peer peer) const;
@@ -120,6 +127,7 @@ class LoadProbe {
   void begin_if_wanted(Instant now, Direction direction);
   Rate room_on_downlink() const;
   void begin(Instant now, Direction direction, Grant grant);
+  void plan_next(Instant now, Direction direction, Peer peer, bool crowded_out);
   void finish(Instant now, Direction direction);
   bool was_still_draining() const;
   bool is_uplink_slow(Peer peer, Duration tolerance);
@@ -143,6 +151,7 @@ class LoadProbe {
   std::optional<Rate> short_downlink_;
   Rate passed_out_;  // the load that its uplink passed
   bool is_source_ = false;
+  bool is_gateway_ = false;
   std::array<Trial, 2> trials_;
   std::array<Tally, 2> tallies_;
   std::array<std::optional<Voucher>, 2> vouchers_;

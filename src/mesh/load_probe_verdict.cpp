@@ -33,8 +33,45 @@ constexpr Duration kRarePause = 20s;
 // The least of n timings is above the floor by less than this many mean changes of the jitter, over n.
 constexpr int kMostLuck = 18;
 constexpr int kTriesToOverrunAgain = 4;
+constexpr Duration kPauseAfterStall = 400ms;
+
+// From the mean gap between the quickest timings. For even jitter it comes to kJitterAllowance.
+Duration tolerance_for(Duration gap) { return LoadTally::kLeastRise + 3 * gap; }
 
 }  // namespace
+
+void LoadProbe::Floor::add(Instant arrived, Duration delay) {
+  if (delay < least) std::swap(delay, least);
+  for (Duration& each : runners_up) {
+    if (delay < each) std::swap(delay, each);
+  }
+  ++count;
+  first_at = std::min(first_at, arrived);
+  last_at = arrived;
+}
+
+Duration LoadProbe::Floor::gap() const {
+  return runners_up.back() == Duration::max() ? kPhase : (runners_up.back() - least) / std::ssize(runners_up);
+}
+
+void LoadProbe::plan_next(Instant now, Direction direction, Peer peer, bool crowded_out) {
+  Trial& own = trial(direction);
+  Tally& tally = tallies_[static_cast<size_t>(direction)];
+  // With one phase sharp enough to tell and the others blurred, a stall has spoilt it, and the next may do.
+  const auto& [before, loaded, after] = own.floors;
+  const Duration telling = telling_rise(now, direction, peer, own.expected);
+  const bool is_spoilt = tolerance_for(std::min({before.gap(), loaded.gap(), after.gap()})) < telling &&
+                         tolerance_for((before.gap() + loaded.gap() + after.gap()) / 3) > telling;
+  // A peer that was busy with another's probe has cost nothing.
+  if (!is_spoilt && (direction == Direction::out || own.origin)) {
+    own.pause = std::min(own.pause + own.pause / (crowded_out ? 3 : 1), kLongestPause);
+    tally.tries += own.adds_up;
+  }
+  const Duration pause = own.adds_up && tally.tries < kQuickRepeats ? kShortestPause
+                         : tally.tries < kSpacedRepeats             ? own.pause
+                                                                    : kRarePause;
+  own.next_at = now + (is_spoilt && costs_frames(direction) ? std::min(pause, kPauseAfterStall) : pause);
+}
 
 void LoadProbe::finish(Instant now, Direction direction) {
   Trial& own = trial(direction);
@@ -42,16 +79,9 @@ void LoadProbe::finish(Instant now, Direction direction) {
   const Duration tolerance =
       LoadTally::kLeastRise + links_.jitter(peer) * kJitterAllowance / LoadSender::kTimings;
   own.peer.reset();
-  // A peer that was busy with another's probe has cost nothing.
-  Tally& tally = tallies_[static_cast<size_t>(direction)];
+  const Tally& tally = tallies_[static_cast<size_t>(direction)];
   const bool crowded_out = direction == Direction::in && was_still_draining();
-  if (direction == Direction::out || own.origin) {
-    own.pause = std::min(own.pause + own.pause / (crowded_out ? 3 : 1), kLongestPause);
-    tally.tries += own.adds_up;
-  }
-  own.next_at = now + (own.adds_up && tally.tries < kQuickRepeats ? kShortestPause
-                       : tally.tries < kSpacedRepeats             ? own.pause
-                                                                  : kRarePause);
+  plan_next(now, direction, peer, crowded_out);
 
   const auto& [before, loaded, after] = own.floors;
   // A shallow buffer overflows where a deep one would rise.
@@ -76,21 +106,31 @@ void LoadProbe::finish(Instant now, Direction direction) {
   };
   const Duration telling = telling_rise(now, direction, peer, load_of(direction));
   const bool is_doubtful = telling > tolerance && rise > std::max(telling / kDoubtfulPart, kRiseOfBursts);
-  const bool passed = kept_level && !is_doubtful && std::chrono::abs(rise) < tolerance &&
+  // Stalls swell a link's jitter and only ever add delay, but leave the floors between them sharp. So the
+  // phase under load and the lower of the others can tell by themselves. See
+  // journal/probes-between-stalls.md.
+  const Floor& lower = before.least < after.least ? before : after;
+  const Duration of_floors = tolerance_for((lower.gap() + loaded.gap()) / 2);
+  const Duration over_lower = loaded.least - lower.least;
+  const bool floors_pass =
+      of_floors < telling && -of_floors < over_lower && over_lower <= telling / kDoubtfulPart;
+  const bool passed = (floors_pass || (kept_level && !is_doubtful && std::chrono::abs(rise) < tolerance)) &&
                       loaded.count >= LoadSender::kTimings / 2;
-  const bool tells_alone = passed && telling > tolerance;
+  const bool rose = sure_rise > (of_floors < telling ? std::min(of_floors, tolerance) : tolerance);
+  const Duration passed_within = floors_pass ? std::min(of_floors, tolerance) : tolerance;
+  const bool tells_alone = passed && telling > passed_within;
   if (own.adds_up && overran_again) {
     conclude_overrun(now, direction, lighter());
   } else if (own.adds_up && slow) {
     conclude(now, direction, would_show_on_slow_uplink(tolerance) && vouch(now, direction, peer));
   } else if (own.adds_up && !tells_alone) {
-    own.failures = std::min(own.failures + (sure_rise > tolerance && !crowded_out), kMostFailures);
+    own.failures = std::min(own.failures + (rose && !crowded_out), kMostFailures);
     if (kept_level && loaded.count >= LoadSender::kTimings / 2 && !crowded_out)
       add_up(now, direction, peer, rise, tolerance);
   } else if (!own.lighter && !own.is_share_of_line && sure_rise > kPlainRise * tolerance) {
     own.lighter = lighter();
     own.next_at = now + kShortestPause;
-  } else if (sure_rise > tolerance) {
+  } else if (rose) {
     if (!crowded_out) {
       count_failure(direction);
       for (const Peer colleague : links_.on_site())
@@ -101,7 +141,7 @@ void LoadProbe::finish(Instant now, Direction direction) {
       own.next_at = now + kShortestPause;
     }
   } else if (passed) {
-    count_pass(now, direction, peer, tolerance, slow);
+    count_pass(now, direction, peer, passed_within, slow);
   }
 }
 

@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kTimingGap = LoadSender::kPhase / LoadSender::kTimings;
 // Well under half a phase, or timings would seem to have come all at once.
 constexpr Duration kEchoWaits = 6ms;
+// The last timing under load is planned for half a phase after its end. A short transfer gives way in 30 ms.
+constexpr Duration kMostSlip = 10ms;
 // With one at a time, 30 weak members took 12 s to be probed by the four strong ones.
 constexpr size_t kMostObliged = 4;
 
@@ -62,6 +64,7 @@ void LoadSender::send_echoes() {
 }
 
 void LoadSender::forget(Peer peer) {
+  load_behind_.erase(peer);
   std::erase_if(echoes_, [&](const auto& each) { return each.first == peer; });
   for (auto* list : {&planned_, &due_})
     std::erase_if(*list, [&](const Planned& each) { return each.to == peer; });
@@ -83,6 +86,9 @@ bool LoadSender::poll_transmit(Instant now, Datagram& out) {
   while (!due_.empty()) {
     Planned next = due_.front();
     due_.pop_front();
+    if (next.load.phase == Load::padding) load_behind_[next.to] = now - next.at;
+    // A stall has parted it from its load, and a standing queue may have given way since.
+    if (next.load.phase == Load::loaded && now - next.at > load_behind_[next.to] + kMostSlip) continue;
     next.load.sent_at = stamp_of(now);
     if (links_.seal_message(now, next.to, next.load, out)) return true;
   }

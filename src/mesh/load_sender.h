@@ -1,6 +1,7 @@
 #pragma once
 
 #include <deque>
+#include <map>
 #include <utility>
 #include <vector>
 
@@ -70,6 +71,7 @@ class LoadSender {
   std::deque<Planned> due_;
   std::vector<std::pair<Peer, LoadEcho>> echoes_;
   Instant echoes_due_ = kNever;
+  std::map<Peer, Duration> load_behind_;  // how long after its plan the latest padding left
   std::vector<Obliged> obliged_;
   size_t most_obliged_ = 1;
 };
