@@ -96,7 +96,7 @@ TEST(Blackouts, AGoBetweenThatDiesIsSoonReplaced) {
 }
 
 // Its own camera and speech fill the thin line, and the bucket hides short probes.
-TEST(Blackouts, DISABLED_ACameraThatADipHadStarvedIsSoonWholeAgain) {
+TEST(Blackouts, ACameraThatADipHadStarvedIsSoonWholeAgain) {
   const Trial trial = try_scenario(R"(
 duration_s = 47
 warmup_s = 37

@@ -220,7 +220,7 @@ network = { regions = ["a", "b"], rtt_ms = [[4, 54], [54, 4]], loss = 0 }
   EXPECT_EQ(verdict.figures["speech_on_time"], 1);
 }
 
-TEST(Findings, DISABLED_TheDeathOfAGatewayFreezesItsViewersForUnderAThirdOfASecond) {
+TEST(Findings, TheDeathOfAGatewayFreezesItsViewersForUnderAThirdOfASecond) {
   const Verdict verdict = meeting_of(
       50, 24,
       R"({ at_s = 10, do = "crash", who = { role = "relay", pick = "busiest", count = 1 }, every_s = 3 })");

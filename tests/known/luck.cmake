@@ -40,7 +40,3 @@ known_near_miss(cameras-together ", starved pair[^%]*only 97" ${simulate} scenar
 known_near_miss(mostly-walled ", unsteady rate[^%]*, 1?[0-9][.][0-9]% off" ${simulate} scenarios/nasty/mostly-walled.toml)
 known_bug(chaos-9 sometimes "(?s)promise 4, unsteady rate.* 0 could have been late, 0 broke promise 1 or 2, 0 crashed"
   $<TARGET_FILE:tidemesh-lab> chaos --seed 9 --count 1 --out ${CMAKE_CURRENT_BINARY_DIR}/chaos-9)
-set(disabled_chaos $<TARGET_FILE:test_chaos> --gtest_also_run_disabled_tests)
-known_near_miss(whole-after-a-dip ", unsteady rate" ${disabled_chaos} --gtest_filter=Blackouts.DISABLED_ACameraThatADip*)
-known_bug(gateways-freeze sometimes "actual: .3[34][0-9][.0-9]*. vs 333"
-  ${disabled_chaos} --gtest_filter=Findings.DISABLED_TheDeathOfAGatewayFreezes*)

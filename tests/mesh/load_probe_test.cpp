@@ -162,6 +162,75 @@ TEST_F(AnUntestedDownlink, NeedsTwoPassesThatCouldTell) {
   EXPECT_TRUE(has_passed());
 }
 
+// Its links seem to jitter too much for any probe to tell.
+struct AStallingDownlink : AnUntestedDownlink {
+  AStallingDownlink() {
+    network.jitter = 20ms;
+    network.run_for(10s);
+    hidden().set_probe(kIn, {});
+    probe().trial(kIn) = {};
+    probe().vouchers_ = {};
+  }
+
+  // A stall lets go of all that it held at once, so the delays of those are a millisecond apart.
+  void probe_with_stall_in(Load::Phase held, size_t host, Duration rise) {
+    const Instant now = network.clock(0);
+    LoadProbe::Trial& trial = probe().trial(kIn);
+    trial.peer = network.peer(0, host);
+    trial.lead = 100ms;
+    trial.expected = kFullLoad;
+    trial.paddings = static_cast<size_t>(kFullLoad.bytes_in(LoadSender::load_length(trial.lead))) /
+                     LoadSender::kPaddingPacketBytes;
+    trial.floors = {};
+    for (const Load::Phase phase : {Load::before, Load::loaded, Load::after}) {
+      const Duration floor = phase == Load::loaded ? rise : 0ms;
+      for (int i = 0; i < LoadSender::kTimings; ++i)
+        trial.floors[phase].add(now + i * 1ms, floor + (phase == held ? 15ms + i * 1ms : i * 50us));
+    }
+    probe().finish(now, kIn);
+  }
+};
+
+TEST_F(AStallingDownlink, PassesByThePhasesThatNoStallHasHeld) {
+  probe_with_stall_in(Load::before, 1, 0ms);
+  probe_with_stall_in(Load::after, 2, 0ms);
+  EXPECT_TRUE(has_passed());
+  EXPECT_FALSE(hidden().passed_inconclusively(kIn));
+}
+
+TEST_F(AStallingDownlink, DoesNotPassIfThosePhasesShowARise) {
+  for (const size_t host : {1, 2, 3, 1, 2, 3}) probe_with_stall_in(Load::after, host, 1ms);
+  EXPECT_FALSE(has_passed());
+}
+
+TEST_F(AStallingDownlink, IsSoonProbedAgainHoweverOftenAStallSpoilsThat) {
+  for (int i = 0; i < 8; ++i) probe_with_stall_in(Load::loaded, 1, 0ms);
+  EXPECT_FALSE(has_passed());
+  EXPECT_LT(probe().trial(kIn).next_at, network.clock(0) + 1s);
+}
+
+// By then a standing queue may have given way, and would seem not to have risen.
+TEST_F(AnUntestedDownlink, SendsNoTimingThatAStallHasPartedFromItsLoad) {
+  const auto sent_after_load = [&](Duration stall) {
+    LoadSender sender{network[0].mesh->parts_->links, probe().sender_.budgets_};
+    const auto send_at = [&](Instant at) {
+      sender.handle_timeout(at);
+      int count = 0;
+      for (Datagram out; sender.poll_transmit(at, out);) ++count;
+      return count;
+    };
+    Instant now = network.clock(0);
+    const Instant load_ends = now + LoadSender::kPhase + LoadSender::load_length(100ms);
+    sender.plan(now, *network.peer(0, 1), {100ms, kFullLoad}, false);
+    for (; now <= load_ends; now += 1ms) send_at(now);
+    int count = 0;
+    for (now += stall; now < load_ends + 100ms; now += 1ms) count += send_at(now);
+    return count;
+  };
+  EXPECT_EQ(sent_after_load(5ms), LoadSender::kTimings / 2 - 1);
+  EXPECT_EQ(sent_after_load(40ms), 0);
+}
+
 TEST_F(ASiteUnderJitter, MustMakeUpForAColleaguesFailure) {
   network.run_for(30s);
   const LoadProbe::Trial& colleagues = network[first + 1].mesh->parts_->load_probe.trial(kIn);
