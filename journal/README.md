@@ -115,7 +115,7 @@ All the other entries follow, by subject.
 - [signed-frames](signed-frames.md): signing every frame at a quarter of the usual cost, and blaming only those who lie.
 - [earlier-calls](earlier-calls.md): withholding a call from those who were not in it, while all nodes still hold the same ids.
 - [socket-buffers](socket-buffers.md): a dead neighbour fills the node's one socket at Linux's usual limits.
-- [speech-at-its-source](speech-at-its-source.md): a design by which a recording would have every span or mark it, and the part that is built.
+- [speech-at-its-source](speech-at-its-source.md): every source counts its own speech, and a recording marks what no count covers.
 - [link-keys](link-keys.md): renewing a link's keys by its counter, with no message.
 - [media-keys](media-keys.md): frames that a removed member cannot read, under keys that relays do not need.
 - [time](time.md): never late, with no common clock.

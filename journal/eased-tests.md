@@ -207,8 +207,7 @@ while other builds ran too and the machine's host took up to a tenth of its time
 
 ## A caller's ballot
 
-**This one is eased, and has had no second reader.** `Confirmed.SoIsTheBallotOfACaller` asked that a ballot has three copies as soon as it is counted. With the keepers' offers it is counted once a majority has it, and a caller is rightly told if the copies are then few.
-That happened once under the sanitizers. The test now waits until the node no longer says so, and checks each disk as before. The mend would be to wait for the copies, as `vote` does.
+`Confirmed.SoIsTheBallotOfACaller` was eased for a while, to wait until the node no longer said that copies were few. It is restored: the node now waits for them, as `vote` does.
 
 ## A second reading, from 08790707 to 8352e487
 
@@ -226,3 +225,15 @@ Somebody who wrote none of them read the changed assertions of these files, but 
 
 **Promises that are weaker than at 08790707.** A recording now vouches only for what was said where the keepers were; that should be won back once speech is counted at its source. `delivered` means saved, and no longer that all who are present have it.
 Guests may take 78% of a host's uplink, from 70%. A busy standby no longer probes a waiting guest's line. A stranger at a guest's own IP address now gets an answer to a bare STUN request.
+
+## With tallies of speech
+
+Their author changed these, and nobody else has read the changes. [The recording's promise](speech-at-its-source.md) no longer rests on the keepers.
+
+| test | what changed | why |
+| --- | --- | --- |
+| `IsNotSureIfAMajorityOfTheKeepersHasBeenOutOfTouch` | Replaced. Two listeners who go together exit 3, with no majority among them. Once they are back with nothing said, it exits 0. | `LearnsOfAStrangerWhoCameSpokeAndWentBeyondACut` plays what it feared. |
+| a frozen page, a hung feed and a paused `publish`, in `slow_recorder_test` | Exit 3, from 1. | Nobody knows whether they spoke. |
+| `FailsIfAPageFreezesForASecondInMidSpeech`, `broken_speech_test`, `stalled_feed_test`, `aftermath_test`, `silences_test` | Deleted. | They tested the deleted guesses. A client now tells of its own holes: `page.units`, `page.guest_recorded`, `AFeedsTally`. |
+| the five `known.` tests on speech | They are ordinary tests, and their ffmpeg says goodbye. | |
+| three of `LostTouch`, one of `Guests`, `PeopleOfAClientWhoSpeak`, one of `ATranscriber` | They ask for unknown spans, and not for a count of lost links. The first three are in `ARecordersNode`. | |

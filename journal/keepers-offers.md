@@ -70,5 +70,7 @@ Neither is a guess that the keepers replace, and both together would not be enou
 
 ## How long an answer waits for three copies
 
-It waited 3 s. On a busy machine, among four members with slow disks who had just met, a ballot was then answered with "fewer than three". We take it that the fourth had yet to become a keeper; that was not traced.
-It now waits up to the 10 s that the changelog names.
+It waited 3 s. On a busy machine, among four members with slow disks who had just met, a ballot was then answered with "fewer than three". 
+A trace of the leader, with 300 ms for each write, showed why. A newcomer's first answer waits for its disk, behind the small files of its start, for about 3 s. The block that names it, the new promises and the block that lists the ballot then take 0.6 to 1.3 s each.
+In 13 runs a ballot took 0.9 to 2.4 s. If its own block goes first, it needs one more, and that passes 3 s. So the wait was too short for what it awaited, and no state is stuck.
+It now waits up to the 10 s that the changelog names. A caller's ballot had no such wait, and now has the same rule, for up to 8 s.

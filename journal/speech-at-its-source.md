@@ -1,63 +1,60 @@
 # Counting speech at its source
 
-**Only the part for speech engines is built:** see [the end](#what-is-built). The known issues on feeds, frozen pages and callers all stand.
+[docs/protocol.md](../docs/protocol.md#tallies) has the rules, and [docs/usage.md](../docs/usage.md#record-a-meeting) what a user sees.
 
-**The problem.** A recording should have every span of every voice, or mark it as unknown. Today a listener decides that by the absence of bad news, and [each mend](bug-speech-lost-untold.md) has added a guess.
+## The problem
 
-## What there is
+A recording should have every span of every voice, or mark it as unknown. A listener decided that by the absence of bad news, and [each mend](bug-speech-lost-untold.md) had added a guess. Five known issues were left.
 
-A member's announcement, and a host's word on a guest, already carry a signed count of speech frames, as of when the microphone last went on or off (`node/unheard_speech`). So a frame that was *sent* and lost is always found in the end. Two things are missing:
+Announcements already carry a signed count of frames, as of when a microphone last went on or off. So a frame that was *sent* and lost was found in the end. Three things were missing:
 
-1. **Nothing covers silence.** A source that pauses sends nothing, and so does one that hangs. The guesses that tell them apart are `media/cadence`, `media/stalled_feed`, the probe of a feed's port, and the node's two tests for a frozen page.
-2. **Nothing covers a recording's end.** `recorder/aftermath` listens on for 2 or 3 s, and takes no news for good news.
+1. **Nothing covered silence.** A source that pauses sends nothing, and so does one that hangs.
+2. **Nothing covered a recording's end.** The recorder listened on for 2 or 3 s, and took no news for good news.
+3. **Nothing covered those who are muted.** One with no link to the recorder is suspected after 11.6 s, and can unmute meanwhile.
 
-## The design
+For a while `record` went by the keepers: exit 3 only if a microphone that was on, or a majority of them, fell silent. That made ordinary days quiet, but let two people talk beyond a cut under an exit 0.
+It also looked at the keepers once a second. A test that woke three of them as soon as the first was missed then got exit 0, one time in three under the sanitizers. Nothing had been said, but the rule could not know that.
 
-- A **tally** is a source's signed word: *my capture has run without a hole from A to B, and I have sent N frames.* It is a speech frame with no sound, sent once a second in a pause, and only while somebody records or transcribes. Whoever has the microphone makes it: the page, `publish` or the bridge. A node only signs it.
-- A last tally ends the stream. Mute, *Leave* and a hang-up each send one.
-- A recorder keeps one list of covered spans for each microphone that was on. What is not covered at its end is unknown. It stops as soon as each has been covered past that end, so an ordinary recording needs no fixed wait.
-- A speech engine's node writes the same word into the captions, so that a transcript has a hole wherever no engine says that it listened.
+## The designs
 
-That would end `known.freeze-before-any-frame` and `known.engine-replaced-while-down`, and delete the guesses of both kinds for pages.
+Only the last was built.
 
-## What stands in the way
-
-**A feed gives no end unless it is asked to.** ffmpeg 5.1 sent 2 s of Opus to a port of our own, one run each:
-
-| ffmpeg | packets | its last RTCP |
-| --- | --- | --- |
-| ends, as the docs run it | 101 | a report of 0 packets, from its start |
-| is killed | 41 | the same |
-| ends, with `-rtpflags send_bye` | 101 | a report of 101, and a goodbye |
-| gets Ctrl-C, with that flag | 42 | a report of 42, and a goodbye |
-| is killed, with that flag | 41 | a report of 0 |
-
-With the flag, the count and the end are exact. Without it an end and a crash are the same bytes. So the rule *no end, no whole* makes every command in today's docs end a recording with exit 3, until its user adds the flag. That is a break with an upgrade step, and we think it is worth making, but only together with the rest. A goodbye also covers a sound track that ended before its picture only afterwards, so a span must be able to go from unknown to covered. Today's gaps are skipped frame numbers, which cannot.
-
-**With over 16 microphones on,** only six voices are carried. The others' tallies would have to go with the speech levels, which are gossiped.
-
-**A caller's line that sends nothing in pauses** has no count either, since the bridge has no RTCP. Its pauses would all be unknown, so it needs RTCP first.
-
-**Order of work.** Spans in `media/speech_gaps` first, with tallies from members' pages. Then guests, which sign their own. Then RTCP for feeds and callers, from one parser. Delete each guess with the step that replaces it.
-
-## What is built
-
-**An engine's word is in the captions.** Each line says at which run an engine was listening, and a line with no text marks its start and its end. Wherever a run's last word is that it goes on, and that run is gone, every reader puts `[…]`.
-That needs no word from the dead node, so it ends `known.engine-replaced-while-down`. It deleted the file that the engine renewed each second, and the guess at whether the call had gone on.
-A kind of entry for it would have had no place among the lines. A mark written ahead, and hidden while its node lives, would stand at the start of the hole's call and not at the hole.
-
-**The call is where the keepers are.** `record` exited 3 for anybody who fell silent, so on two of two days with closed lids. A member with no microphone on now only gets named, unless a majority of the keepers is out of touch too.
-That gives something up: people who unmute beyond a cut, on the side with no majority, are not in a recording that exits 0. Their chat is not in a whole answer either. If they come back, their count of frames still fails it.
-
-**Feeds were left alone.** We looked for a rule in which the node's RTP input is the source that counts, so that today's ffmpeg commands need no flag.
-
-| rule | what it breaks |
+| design | against |
 | --- | --- |
-| The end of the packets is the end of the speech. | A program that hangs exits 0, where it now exits 1. |
-| Any jump in timestamps is a hole. | A sender that leaves pauses out fails every recording. Its numbers run on, just like those of a live capture that has stalled. |
-| No goodbye, no whole. | Every command in the docs. |
+| A frame with no sound, once a second in each pause | With 16 microphones it takes half of a field line. Voices that are held back cannot send it, and nor can anybody who is muted. |
+| One such frame when a recording ends | It costs nothing during the call, but has the other two faults, and does nothing for a transcript. |
+| Each source announces its count, or writes it in the log | Everybody gets what only the recorder needs. A vote costs each member 376 bytes a voter, so among 600 that is 225 kB at each node for each round. |
+| The recorder dials everybody | 600 handshakes, and two strict NATs cannot link. |
+| **A flooded question, with answers gathered along the way back** | Tallies are not signed: that would make each six times as long. A node with a changed program can forge those that pass through it. |
 
-Each is a guess too, and a worse one than `media/cadence`. The way out is for `publish` to read the file or the address itself, since it then knows an end from an error.
+A round is cheap enough to run all through a recording, so one mechanism gives the warnings, the transcript's marks and the verdict. Nothing is sent while nobody records or transcribes.
 
-**A cheaper tally than the one above** needs no new message, and is not built. A recorder's signal goes off at its end. Each source could answer that with one frame of silence, once its page has next shown life, and the recorder would wait for that frame from each open microphone.
-That costs nothing during the call, where one a second from 16 microphones would take half of a field line. Guests' pages must learn it too, or every recording with a guest would exit 3.
+## Choices within it
+
+- **Unknown is a third state.** A span is unknown while its source gives no account of it, and can then become covered, or missed. So a cut that heals with nothing said now exits 0. Skipped frame numbers could not be taken back, and every listener counted them as lost.
+- **One who falls silent alone is named, and fails nothing.** A closed lid and a cut are the same bytes. But somebody who is alone beyond a cut is heard by nobody, and all who are still answering show that they are not with them. Two who stop within 2.5 rounds of each other may be together, and so may a host and its guests.
+  What is left is two who drop out at different times and then find only each other. To fail on every silent member would close that, and would exit 3 on each day with a closed lid.
+- **Hearsay.** A stranger can come, speak and go beyond a cut, and all who are known then come back with a count of zero. So a node that has missed a round also names the voices that it heard meanwhile.
+- **A feed must say goodbye.** Without `-rtpflags send_bye`, ffmpeg 5.1's end and its crash are the same bytes:
+
+  | ffmpeg | packets | its last RTCP |
+  | --- | --- | --- |
+  | ends, or is killed | 101, 41 | a report of 0 packets, from its start |
+  | ends or gets Ctrl-C, with the flag | 101, 42 | a report of as many, and a goodbye |
+  | is killed, with the flag | 41 | a report of 0 |
+
+  Old commands still publish. Only a recording that outlasts such a feed now exits 3. We looked for a rule that needs no flag: to take the end of the packets for the end lets a hung program exit 0, and to look whether its port is still taken fails behind a forwarder and for a track that ends before its picture.
+- **A frozen page listens to what it missed.** Chromium kept 100 ms of a microphone's sound, so the page could only guess from the words on either side of a hole. It now keeps 10 s, and counts the speech in that. It still sends none that is over 100 ms old.
+- **A guest's tally is any message from its page,** since that tells of its own gaps as it wakes. So guests needed no new message.
+- **An engine's word is in the captions.** Each line says at which run an engine was listening, and a line with no text marks its start and its end. Wherever a run's last word is that it goes on, and that run is gone, every reader puts `[…]`. That needs no word from the dead node.
+
+## What went, and what stays
+
+Gone are the node's two tests for a frozen page (`sound/broken_speech`, and a timer), the guest's copy of that timer, `media/stalled_feed`, the probe of a feed's port, `recorder/aftermath`, the keepers' part in a recording, and the counts of speakers who were lost.
+
+`phone/cadence` stays, for callers alone. An exchange can renumber what it passes on, and so hide a fault behind it from any count. It only ever adds a loss.
+A line that sends nothing in pauses, not even comfort noise, is unknown if a recording ends in one while the caller is unmuted. RTCP from the exchange would cover that, and is not built.
+
+## Wrong guesses
+
+- A feed first tallied up to 250 ms after its last packet, if one had come since the last tally. A recording that ended just as its sender hung then exited 0. It now tallies only as a packet comes.

@@ -32,7 +32,9 @@ void as_rtp(const Format& format, ByteView input) {
   RtpReader reader{format};
   Labeller labeller{format.codec};
   for (Reader in{input}; !in.empty();) {
-    const Result<RtpReader::Frames> frames = reader.read(read_piece(in));
+    const auto piece = read_piece(in);
+    (void)goodbyes_in(piece);
+    const Result<RtpReader::Frames> frames = reader.read(piece);
     if (!frames) return;
     for (const FeedFrame& frame : *frames) labeller.label(frame, Instant{1000s});
   }

@@ -136,10 +136,6 @@ struct Status {
   bool reach_unconfirmed = false;  // open, but only to those whom its NAT may have known before
   uint64_t voices_capped = 0;  // it rises while somebody who speaks may be held back behind the six loudest
   std::vector<SilentMember> silent;  // the first few of `out_of_touch`, senders first
-  // No microphone that is on is out of touch, and nor is a majority of the keepers.
-  bool has_all_voices = false;
-  uint64_t speakers_lost =
-      0;  // of `links_lost`: those who fell silent with a microphone on, and are not listed
 
   // Only through the local API.
   std::string meeting;  // tells one meeting from another, and gives nothing of either away

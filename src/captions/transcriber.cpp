@@ -32,7 +32,10 @@ bool will_pass(std::string_view refusal) { return refusal.ends_with("a moment");
 
 void Transcriber::take_turn(Instant now, const std::optional<api::Notice>& notice) {
   now_ = now;
-  if (speech_.take_turn(now)) out_.tell_node(api::GetStatus{});
+  if (speech_.take_turn(now)) {
+    out_.tell_node(api::GetStatus{});
+    out_.tell_node(api::GetUnknownSpeech{});
+  }
   // Time goes on only as far as has been read, or the speech that waits after a pause would lose its place.
   if (!notice && !speech_.breaks().has_backlog()) cut_speech(now);
   if (notice) std::visit([this](const auto& which) { handle(which); }, *notice);
@@ -123,10 +126,11 @@ void Transcriber::follow_losses() {
       case many_voices:
         note_gap({}, from, "six people sound at once among many microphones, and a quieter one is not heard");
         break;
-      case out_of_touch:
-        note_doubt(from);
+      case unknown:
+        // A node that is cut off hears no tally either, and that has its own mark.
+        if (!speech_.breaks().is_on(Break::Kind::cut_off)) note_doubt(source, from);
         break;
-      case lacks_listeners:
+      case out_of_touch:
       case awaits_others:
         break;
     }
@@ -157,11 +161,13 @@ void Transcriber::note_gap(const PeerId& speaker, Instant from, const std::strin
   if (is_new) out_.warn("some speech is not captioned: " + why);
 }
 
-// The node says what it missed of those who come back, but not of one who has gone or restarted by then.
-void Transcriber::note_doubt(Instant from) {
+// A mark cannot be taken back, so it stays though the tally may yet come.
+void Transcriber::note_doubt(const PeerId& speaker, Instant from) {
   if (!is_listening()) return;
   is_in_doubt_ = true;
-  if (!doubt_) out_.warn(cause_of(Break::Kind::out_of_touch));
+  if (!doubt_)
+    out_.warn(fmt::format("this node has lost touch with {}",
+                          names_.contains(speaker) ? names_[speaker] : "somebody"));
   doubt_ = Gap{doubt_ ? doubt_->from : std::max(from, doubted_until_), now_};
 }
 

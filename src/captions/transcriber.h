@@ -50,6 +50,7 @@ class Transcriber {
   void handle(const api::Welcome& welcome);
   void handle(const api::Frame& frame);
   void handle(const MissedFrames& missed) { speech_.note_missed(missed); }
+  void handle(const api::UnknownSpeech& unknown) { speech_.note_unknown(unknown.spans); }
   void handle(const Status& status);
   void handle(const api::MeetingState& notice);
   void handle(const api::Done& done);
@@ -59,7 +60,7 @@ class Transcriber {
   void cut_speech(Instant until);
   void follow_losses();
   void note_gap(const PeerId& speaker, Instant from, const std::string& why);
-  void note_doubt(Instant from);
+  void note_doubt(const PeerId& speaker, Instant from);
   void take(const Engine::Heard& heard);
   void send_line();
 

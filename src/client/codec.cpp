@@ -43,6 +43,10 @@ void fields(Coder& code, M& m) {
   else if constexpr (Is<M, DropGuest>)         code(m.number);
   else if constexpr (Is<M, SetGuestLink>)      code(m.text);
   else if constexpr (Is<M, GuestGap>)          code(m.number, m.frames);
+  else if constexpr (Is<M, Tally>)             code(m.number, m.is_whole);
+  else if constexpr (Is<M, GetUnknownSpeech>)  code(m.end);
+  else if constexpr (Is<M, UnknownSpeech>)     code(m.end, m.spans);
+  else if constexpr (Is<M, UnknownSpan>)       code(m.source, m.from, m.to, m.is_alone, m.is_awaited);
   else if constexpr (Is<M, LoseGuest>)         code(m.number, m.heard_at);
   else if constexpr (Is<M, GuestPast>)         code(m.number, m.mutes, m.lowering, m.uncounted,
                                                     m.latest_question, m.captioner, m.few_copies);

@@ -103,8 +103,6 @@ Status read_status(const Json& json) {
         {read_id(each.at("id")), each.at("name"), each.at("was_sending"), each.at("has_guests")});
   status.reach_unconfirmed = json.value("reach_unconfirmed", false);
   status.links_lost = json.value("links_lost", uint64_t{0});
-  status.has_all_voices = json.value("has_all_voices", false);
-  status.speakers_lost = json.value("speakers_lost", uint64_t{0});
   status.voices_capped = json.value("voices_capped", uint64_t{0});
   status.meeting = json.value("meeting", "");
   status.others_camera = json.value("others_camera", false);
@@ -138,8 +136,6 @@ std::string status_to_json(const Status& status) {
             {"links", status.links},
             {"out_of_touch", status.out_of_touch},
             {"links_lost", status.links_lost},
-            {"has_all_voices", status.has_all_voices},
-            {"speakers_lost", status.speakers_lost},
             {"voices_capped", status.voices_capped},
             {"cap_kbps", status.cap ? Json(whole_kbps(*status.cap)) : Json()},
             {"capacity_kbps", whole_kbps(status.capacity)},

@@ -5,6 +5,7 @@
 #include "base/frame.h"
 #include "base/playback.h"
 #include "base/random.h"
+#include "base/speech_tally.h"
 #include "base/status.h"
 
 // The messages of the local API. docs/api.md gives their meaning and their bytes.
@@ -152,14 +153,25 @@ struct GuestSpeakTo {
   uint32_t number = 0;
   AudienceId audience = AudienceId::main_room;
 };
+// All that the client's microphone, or that guest's, has given until now has been handed in or told of as a
+// gap. Whatever comes after the last of these is unknown to recorders.
+struct Tally {
+  uint32_t number = 0;
+  bool is_whole = true;  // if not, the time since the last stays unknown
+};
+// For a client that keeps speech. Its first begins the count.
+struct GetUnknownSpeech {
+  std::optional<Instant> end;  // with none, only what is overdue
+};
 
 // A message's type on the wire is its place in its list, counted from 1. Only ever append.
-using Request = std::variant<Hello, SetCamera, SetMicrophone, Publish, Watch, RequestKeyFrame, SetCap,
-                             SetName, GetMembers, GetStatus, GetInvitation, GetClock, Leave, Act,
-                             FollowMeeting, GetAttendance, WatchTiles, SetThumbnail, SetSpeechLevel, Playback,
-                             GetOverview, Browse, GetAttendancePart, SetGuest, GuestSpeech, GuestHand,
-                             DropGuest, GetFile, PutFile, FileData, EndTransfer, GuestVote, SetGuestLink,
-                             GetOwnLink, FollowRemovals, GuestGap, LoseGuest, SpeakTo, GuestSpeakTo>;
+using Request =
+    std::variant<Hello, SetCamera, SetMicrophone, Publish, Watch, RequestKeyFrame, SetCap, SetName,
+                 GetMembers, GetStatus, GetInvitation, GetClock, Leave, Act, FollowMeeting, GetAttendance,
+                 WatchTiles, SetThumbnail, SetSpeechLevel, Playback, GetOverview, Browse, GetAttendancePart,
+                 SetGuest, GuestSpeech, GuestHand, DropGuest, GetFile, PutFile, FileData, EndTransfer,
+                 GuestVote, SetGuestLink, GetOwnLink, FollowRemovals, GuestGap, LoseGuest, SpeakTo,
+                 GuestSpeakTo, Tally, GetUnknownSpeech>;
 
 enum class RequestType : uint8_t { unreadable };
 inline RequestType type_of(const Request& request) { return static_cast<RequestType>(request.index() + 1); }
@@ -263,11 +275,15 @@ struct GuestRoom {
 struct RoomSpeech {
   PlayFrame frame;
 };
+struct UnknownSpeech {
+  std::optional<Instant> end;  // that of the request
+  std::vector<UnknownSpan> spans;
+};
 
 using Notice =
     std::variant<Welcome, Refused, Published, Frame, MissedFrames, TargetRate, KeyFrameWanted, MembersChanged,
                  Members, Status, InvitationText, ClockReading, Done, MeetingState, Chat, Attendance,
                  ThumbnailKeyWanted, FrameRateLimit, Overview, GuestState, Captions, Transfer, FileData,
-                 GuestPast, Removed, FrameSizeLimit, Words, GuestRoom, RoomSpeech>;
+                 GuestPast, Removed, FrameSizeLimit, Words, GuestRoom, RoomSpeech, UnknownSpeech>;
 
 }  // namespace tidemesh::api

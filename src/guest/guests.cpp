@@ -51,6 +51,7 @@ void Guests::handle(Instant now, GuestId id, Request request) {
   Guest& guest = found->second;
   if (!guest.greeted && !std::holds_alternative<Hello>(request)) return handle_lane(now, id, guest, request);
   guest.heard_at = now;
+  if (!guest.is_local) guest.tallied_at = now;
   if (guest.is_here()) meeting_.hear_guest(now, guest.run);
   std::visit(
       Overloaded{[&](Hello& m) {

@@ -87,6 +87,11 @@ class Guests {
   GuestId connect_local(const Key& connection);
   std::optional<Notice> poll_local_notice(GuestId id);
 
+  // As Node::tally_speech(). Any message from a browser's page does that, since it then tells of its gaps.
+  void tally_speech(Instant now, GuestId id);
+  // Of those who have had a microphone on. False if nobody is here.
+  bool add_tallies(Instant now, std::vector<SpeechTally>& tallies) const;
+
   // Each once.
   std::vector<AudienceId> rooms_of_local_guests() const;
 
@@ -168,6 +173,7 @@ class Guests {
     Duration extension{};      // as its hello said, and fixed once it has arrived
     Instant lane_at = kNever;  // when it first had one
     bool awaits_lane = false;
+    Instant tallied_at = kNever;
     std::vector<Notice> local_notices{};
     GuestId lane_of = kNoGuest;
     Allowance work;

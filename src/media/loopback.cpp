@@ -31,13 +31,9 @@ Result<LoopbackSocket> LoopbackSocket::sending_to(uint16_t port) {
 }
 
 std::optional<ByteView> LoopbackSocket::receive(MutableBytes buffer) {
-  SocketAddress from{};
-  socklen_t size = sizeof from.v4;
-  const ptrdiff_t count =
-      recvfrom(fd(), reinterpret_cast<char*>(buffer.data()),
-               static_cast<uint16_t>(std::min<size_t>(buffer.size(), UINT16_MAX)), 0, &from.any, &size);
+  const ptrdiff_t count = recv(fd(), reinterpret_cast<char*>(buffer.data()),
+                               static_cast<uint16_t>(std::min<size_t>(buffer.size(), UINT16_MAX)), 0);
   if (count < 0) return std::nullopt;
-  sender_ = ntohs(from.v4.sin_port);
   return buffer.first(static_cast<size_t>(count));
 }
 

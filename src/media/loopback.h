@@ -20,10 +20,6 @@ class LoopbackSocket {
   int fd() const { return fd_.get(); }
   // Inside `buffer`; nothing if none is waiting.
   std::optional<ByteView> receive(MutableBytes buffer);
-  // The port that the last of those came from.
-  uint16_t sender() const { return sender_; }
-  // False once the program that sent it has ended.
-  bool is_sender_there() const { return !listening_on(sender_); }
   // In words for the user, if datagrams have been lost before they were read.
   std::optional<std::string> poll_overflow(Instant now) { return overflows_.poll(now, fd()); }
   // False if nobody listens, which on loopback is known at once.
@@ -33,7 +29,6 @@ class LoopbackSocket {
   LoopbackSocket();
 
   Fd fd_;
-  uint16_t sender_ = 0;
   OverflowWatch overflows_{kReceiveBufferBytes};
 };
 

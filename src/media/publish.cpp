@@ -8,7 +8,6 @@
 #include "media/publisher.h"
 #include "media/record.h"
 #include "media/rtp_reader.h"
-#include "media/stalled_feed.h"
 #include "platform/sockets.h"
 
 namespace tidemesh::media {
@@ -64,43 +63,36 @@ struct RtpFeed {
   Track track;
   uint16_t port;
   LoopbackSocket socket;
-  const LevelOfSpeech& level_of;
+  std::optional<LoopbackSocket> reports{};  // the sound's RTCP, at the next port
   RtpReader reader{format};
   Instant pause_at = kNever;
-  StalledFeed speech{};
+  std::vector<uint32_t> goodbyes{};  // that may have overtaken their senders' last packets
 
-  Instant next_wake() const { return std::min(pause_at, speech.overdue_at()); }
-
-  Result<> publish_next(Publisher& publisher, MutableBytes buffer, Instant& picture_at) {
-    const uint16_t sender = socket.sender();
+  Result<> publish_next(Publisher& publisher, MutableBytes buffer) {
+    if (const std::optional<ByteView> report = reports ? reports->receive(buffer) : std::nullopt)
+      note_goodbyes(*report);
     const std::optional<ByteView> datagram = socket.receive(buffer);
     if (const std::optional<std::string> loss = socket.poll_overflow(host_now()))
       fmt::print(stderr, "At port {}, {}.\n", port, *loss);
-    if (socket.sender() != sender) speech = {};
-    if (datagram && track != Track::speech) picture_at = host_now();
-    speech.note_picture(picture_at);
-    if (!datagram && host_now() >= speech.overdue_at()) tell_of_stall(publisher);
+    if (datagram && track == Track::speech) note_goodbyes(*datagram);
+    for (const uint32_t sender : datagram ? std::vector<uint32_t>{} : std::exchange(goodbyes, {}))
+      publisher.tally().note_goodbye(sender);
     if (!datagram && host_now() < pause_at) return {};
     pause_at = datagram ? host_now() + RtpReader::kPause : kNever;
     const Result<RtpReader::Frames> frames = datagram ? reader.read(*datagram) : reader.flush();
     if (!frames) return fail("cannot publish what comes to port {}: {}", port, frames.error().message);
     for (const FeedFrame& frame : *frames) {
-      if (track == Track::speech) tell_of_hole(publisher, frame);
       publisher.publish(track, frame);
+      if (track == Track::speech)
+        publisher.tally().hear(host_now(), reader.sender(), frame.time,
+                               opus_duration(frame.data).value_or(0s));
     }
     return {};
   }
 
-  // A program that has ended owes no more.
-  void tell_of_stall(Publisher& publisher) {
-    if (socket.is_sender_there()) return publisher.lose_speech(speech.take_overdue(host_now()));
-    speech = {};
-  }
-
-  void tell_of_hole(Publisher& publisher, const FeedFrame& frame) {
-    const Duration length = opus_duration(frame.data).value_or(Duration{});
-    if (const Duration lost = speech.hear(host_now(), frame.time, level_of(frame.data), length); lost > 0s)
-      publisher.lose_speech(lost);
+  void note_goodbyes(ByteView datagram) {
+    if (std::vector<uint32_t> senders = goodbyes_in(datagram); !senders.empty())
+      goodbyes = std::move(senders);
   }
 };
 
@@ -108,17 +100,16 @@ Result<> run_rtp(Publisher& publisher, std::span<RtpFeed> feeds) {
   std::vector<int> sockets;
   for (const RtpFeed& feed : feeds) {
     sockets.push_back(feed.socket.fd());
+    if (feed.reports) sockets.push_back(feed.reports->fd());
     fmt::print(stderr, "Publishing the {} that comes to rtp://127.0.0.1:{}\n",
                feed.track == Track::thumbnail ? "thumbnail" : feed.format.name, feed.port);
   }
   Bytes buffer(kReadBytes);
-  Instant picture_at = kLongAgo;
   while (true) {
-    const Instant wake_at = std::ranges::min_element(feeds, {}, &RtpFeed::next_wake)->next_wake();
+    const Instant wake_at = std::ranges::min_element(feeds, {}, &RtpFeed::pause_at)->pause_at;
     if (const Result<> waited = publisher.wait(sockets, wake_at); !waited) return waited;
     for (RtpFeed& feed : feeds) {
-      if (const Result<> published = feed.publish_next(publisher, buffer, picture_at); !published)
-        return published;
+      if (const Result<> published = feed.publish_next(publisher, buffer); !published) return published;
     }
   }
 }
@@ -136,8 +127,7 @@ Result<> publish_stream(const std::filesystem::path& api_socket, const PublishOp
 
 }  // namespace
 
-Result<> run_publish(const std::filesystem::path& api_socket, const PublishOptions& options,
-                     const LevelOfSpeech& level_of) {
+Result<> run_publish(const std::filesystem::path& api_socket, const PublishOptions& options) {
   if (options.address) return publish_stream(api_socket, options);
   Result<Client> client = Client::connect(api_socket);
   if (!client) return tl::unexpected{client.error()};
@@ -160,10 +150,17 @@ Result<> run_publish(const std::filesystem::path& api_socket, const PublishOptio
     Result<LoopbackSocket> socket = LoopbackSocket::listening_on(*port);
     if (!socket) return tl::unexpected{socket.error()};
     if (const Result<> on = publisher.turn_on(track, format->codec, rate); !on) return on;
-    feeds.push_back({*format, track, *port, std::move(*socket), level_of});
+    feeds.push_back({*format, track, *port, std::move(*socket)});
   }
   if (feeds.empty())
     return fail("say what to publish: a stream's address, --ivf, or --vp8, --h264 or --opus with a port");
+  if (options.opus_port) {
+    Result<LoopbackSocket> reports =
+        LoopbackSocket::listening_on(static_cast<uint16_t>(*options.opus_port + 1));
+    if (reports) feeds.back().reports = std::move(*reports);
+    if (!reports)
+      fmt::print(stderr, "tidemesh: the sound's end will not be known: {}\n", reports.error().message);
+  }
   return run_rtp(publisher, feeds);
 }
 

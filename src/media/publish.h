@@ -1,7 +1,5 @@
 #pragma once
 
-#include <functional>
-
 #include "client/client.h"
 
 namespace tidemesh::media {
@@ -23,12 +21,8 @@ struct PublishOptions {
   unsigned kbps = 400;                     // of the video
 };
 
-// How loud each packet of a stream of Opus is, in dB below full scale.
-using LevelOfSpeech = std::function<double(ByteView)>;
-
 // `tidemesh publish`: makes another program's output this node's camera and microphone.
 // It runs until the IVF ends, the input proves unusable, or the node stops.
-Result<> run_publish(const std::filesystem::path& api_socket, const PublishOptions& options,
-                     const LevelOfSpeech& level_of);
+Result<> run_publish(const std::filesystem::path& api_socket, const PublishOptions& options);
 
 }  // namespace tidemesh::media

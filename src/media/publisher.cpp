@@ -8,8 +8,7 @@ namespace tidemesh::media {
 namespace {
 
 constexpr Duration kWarningInterval = 5s;
-// A client that has sent `playback`, and then nothing for 2 s, has its speech counted as missed.
-constexpr Duration kSignsOfLifeGap = 400ms;
+constexpr Duration kLongestWait = 100ms;  // between two looks at the tally
 constexpr Duration kFrameOfAGap = 20ms;
 constexpr Duration kLongestUsualAnswer = 10ms;
 constexpr Duration kKeyFramePatience = 4s;  // twice the interval that docs/ffmpeg.md asks for
@@ -19,7 +18,7 @@ constexpr Duration kKeyFramePatience = 4s;  // twice the interval that docs/ffmp
 Result<> Publisher::turn_on(Track track, Codec codec, Rate rate) {
   labellers_.emplace(track, codec);
   if (track == Track::speech)
-    return client_.send(Playback{}).and_then([&] { return client_.send(api::SetMicrophone{true}); });
+    return client_.send(api::Tally{}).and_then([&] { return client_.send(api::SetMicrophone{true}); });
   if (track == Track::thumbnail) return client_.send(api::SetThumbnail{kUsualThumbnailRate});
   rate_ = rate;
   return client_.send(api::SetCamera{RateRange{rate, rate}});
@@ -67,9 +66,15 @@ void Publisher::count_as_missed(Duration speech) {
   client_.send(api::GuestGap{.frames = frames});  // a failure shows at the next read
 }
 
-void Publisher::lose_speech(Duration length) {
-  count_as_missed(length);
-  warn("the feed's program has sent nothing for a while, and recorders count its speech as missed");
+void Publisher::send_tally() {
+  const Instant now = host_now();
+  if (const std::optional<bool> is_whole = tally_.poll(now))
+    client_.send(api::Tally{.is_whole = *is_whole});  // a failure shows at the next read
+  if (!std::exchange(is_stalled_, tally_.is_stalled(now)) && is_stalled_) {
+    warn(
+        "the feed's sound has stopped with no goodbye, so recordings mark it as unknown from here on "
+        "(ffmpeg says goodbye with -rtpflags send_bye)");
+  }
 }
 
 Result<> Publisher::outcome() const {
@@ -83,11 +88,8 @@ Result<> Publisher::wait(std::span<const int> inputs, Instant until) {
   watched.push_back({.fd = client_.fd()});
   while (true) {
     if (const Result<> read = read_notices(); !read) return read;
-    if (labellers_.contains(Track::speech) && host_now() >= showed_life_at_ + kSignsOfLifeGap) {
-      showed_life_at_ = host_now();
-      client_.send(api::GetClock{});  // a failure shows at the next read
-    }
-    const Duration left = std::min<Duration>(until - host_now(), kSignsOfLifeGap);
+    if (labellers_.contains(Track::speech)) send_tally();
+    const Duration left = std::min<Duration>(until - host_now(), kLongestWait);
     if (left <= 0us) return {};
     wait_for(watched, backed_up_since_ ? 0us : left);
     if (std::any_of(watched.begin(), watched.end() - 1, [](const Awaited& input) { return input.ready; }))

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "client/client.h"
+#include "media/feed_tally.h"
 #include "media/references.h"
 
 namespace tidemesh::media {
@@ -18,9 +19,9 @@ class Publisher {
   Result<> turn_on(Track track, Codec codec, Rate rate);
   void publish(Track track, const FeedFrame& frame);
   // The feed has failed to give so much speech, which listeners are to count as missed.
-  void lose_speech(Duration length);
-  // The same, for a feed that tells its user itself.
   void count_as_missed(Duration speech);
+  // It is to hear all of the feed's sound.
+  FeedTally& tally() { return tally_; }
   // Attends to the node until one of `inputs` can be read, or `until`. Fails once the node is gone.
   Result<> wait(std::span<const int> inputs, Instant until = kNever);
   // In place of wait(), several times a second, for a feed that makes its frames itself, as they are due.
@@ -32,6 +33,7 @@ class Publisher {
 
  private:
   Result<> read_notices();
+  void send_tally();
   void warn(const std::string& message);
 
   Client& client_;
@@ -41,7 +43,8 @@ class Publisher {
   // The node kept a frame waiting from then on, and the feed has not run dry since. So a frame that is read
   // now may have come that long ago.
   std::optional<Instant> backed_up_since_;
-  Instant showed_life_at_ = kLongAgo;
+  FeedTally tally_;
+  bool is_stalled_ = false;
   Instant warned_at_ = kLongAgo;
   std::optional<Instant> stuck_since_;  // video has been left out since then
   Duration key_frame_time_{};           // of the camera's latest, by the feed's clock

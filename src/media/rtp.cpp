@@ -13,6 +13,8 @@ constexpr uint8_t kHasExtension = 0x10;
 constexpr uint8_t kMarker = 0x80;
 constexpr uint8_t kSenderReportType = 200;
 constexpr uint8_t kDescriptionType = 202;
+constexpr uint8_t kGoodbyeType = 203;
+constexpr uint8_t kCountOfSenders = 0x1f;
 // The item CNAME, and the zeros that end the list and fill its word. All tracks have the same name, which
 // tells a receiver to play them in step (RFC 3550, 6.1 and 6.5.1).
 constexpr std::array<uint8_t, 12> kName{1, 8, 't', 'i', 'd', 'e', 'm', 'e', 's', 'h', 0, 0};
@@ -20,6 +22,18 @@ constexpr std::array<uint8_t, 12> kName{1, 8, 't', 'i', 'd', 'e', 'm', 'e', 's',
 }  // namespace
 
 bool is_rtcp(ByteView datagram) { return datagram.size() >= 2 && datagram[1] >= 192 && datagram[1] <= 223; }
+
+std::vector<uint32_t> goodbyes_in(ByteView datagram) {
+  std::vector<uint32_t> senders;
+  for (Reader reader{datagram}; is_rtcp(datagram) && reader.ok() && !reader.empty();) {
+    const uint8_t count = reader.u8() & kCountOfSenders;
+    const uint8_t type = reader.u8();
+    Reader body{reader.bytes(4 * size_t{ntohs(reader.u16())})};
+    for (uint8_t read = 0; type == kGoodbyeType && read < count && body.rest().size() >= 4; ++read)
+      senders.push_back(ntohl(body.u32()));
+  }
+  return senders;
+}
 
 Result<RtpPacket> parse_rtp(ByteView datagram) {
   Reader reader{datagram};

@@ -20,6 +20,8 @@ struct RtpPacket {
 
 // Some senders put their RTCP on the media's port.
 bool is_rtcp(ByteView datagram);
+// The senders who say goodbye in that RTCP.
+std::vector<uint32_t> goodbyes_in(ByteView datagram);
 // The payload points into `datagram`.
 Result<RtpPacket> parse_rtp(ByteView datagram);
 Bytes write_rtp(const RtpPacket& packet);

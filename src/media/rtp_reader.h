@@ -25,6 +25,8 @@ class RtpReader {
   Result<Frames> read(ByteView datagram);
   // For when nothing has come for kPause: the picture that has been waiting for the next.
   Result<Frames> flush();
+  // The SSRC of the last packet.
+  uint32_t sender() const { return last_ ? last_->sender : 0; }
 
  private:
   Result<> follow(const RtpPacket& packet, const PayloadPlace& place, Frames& done);

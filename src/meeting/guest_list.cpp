@@ -6,18 +6,6 @@
 #include "mesh/guest_run.h"
 
 namespace tidemesh::meeting {
-namespace {
-
-// Of the last word of a run that has ended. It says so itself, or the next run has come in its place.
-bool has_cut_off_a_speaker(const Entry& last_word, const Mesh& mesh, const GuestList& before) {
-  const Hosting& hosting = *last_word.as<Hosting>();
-  const auto was = before.latest.find(hosting.pass.who);
-  return hosting.microphone && was != before.latest.end() && was->second.stage == Hosting::Stage::here &&
-         was->second.pass.run == hosting.pass.run &&
-         (hosting.stage == Hosting::Stage::gone || mesh.find(last_word.author));
-}
-
-}  // namespace
 
 GuestList list_guests(const Log& log, const Mesh& mesh, std::span<const Hosting* const> own,
                       const std::function<bool(const PeerId&)>& admits, const GuestList& before) {
@@ -32,19 +20,11 @@ GuestList list_guests(const Log& log, const Mesh& mesh, std::span<const Hosting*
     if (!is_new && pass.since > known->second.pass.since) known->second = hosting;
   };
   for (const Hosting* hosting : own) add(*hosting);
-  list.speakers_lost = before.speakers_lost;
   for (const Entry& entry : log.all<Hosting>()) {
     const RunTag run = entry.as<Hosting>()->pass.host;
     const std::optional<Peer> peer = mesh.find(run);
     const Member* host = run == mesh.self().run ? &mesh.self() : peer ? &mesh.member(*peer) : nullptr;
     if (host && host->id == entry.author) add(*entry.as<Hosting>());
-    list.speakers_lost += !host && has_cut_off_a_speaker(entry, mesh, before);
-  }
-
-  for (const auto& [id, hosting] : list.latest) {
-    if (hosting.stage != Hosting::Stage::gone || !hosting.microphone) continue;
-    const auto was = before.latest.find(id);
-    if (was != before.latest.end() && was->second.stage == Hosting::Stage::here) ++list.speakers_lost;
   }
 
   const auto is_owned = [&](const Pass& pass) {

@@ -20,7 +20,6 @@ struct GuestList {
   std::set<RunTag> contested;                  // another pass has as good a claim
   std::set<RunTag> rivalled;                   // more than one pass names it
   std::set<RunTag> owned;                      // by their holders' hosts: see guest_run.h
-  uint64_t speakers_lost = 0;                  // how often one has fallen silent with its microphone on
   std::set<PeerId> keys_named;                 // by any pass, whether or not it counts
   std::set<RunTag> runs_named;
 };

@@ -35,7 +35,8 @@ class Meeting {
 
   // Before anything is served in a turn: the node may have been paused or cut off since the last.
   void notice_absence(Instant now);
-  void handle_letters(Instant now);
+  // Returns the messages that are not the meeting's, with their senders.
+  std::vector<std::pair<Peer, Message>> handle_letters(Instant now);
   void handle(Instant now, const MeshEvent& event);
   void handle_timeout(Instant now);
   Instant next_wake() const { return floor_changed_ ? kLongAgo : std::min(tick_at_, outbox_.next_wake()); }
@@ -200,6 +201,10 @@ class Meeting {
   const std::vector<PeerId>& hidden_authors() const { return hidden_; }
   // Of an entry by this node or one of its guests: this node has it on its disk, or else the keepers have.
   bool is_on_a_disk(EntryId message) const;
+  // No more can come. They rise for some seconds while members who have just come are made keepers.
+  bool has_all_copies(size_t copies) const {
+    return copies >= std::min(Custody::kCopies, roster_.other_nodes());
+  }
   std::vector<Attendee> attendance() const;
   // The same with the names that people gave, and none vouched for.
   std::vector<Attendee> claimed_attendance() const;

@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/speech_tally.h"
 #include "base/time.h"
 #include "meeting/history/messages.h"
 #include "meeting/keeping/messages.h"
@@ -137,7 +138,9 @@ using Message = std::variant<Pushed, Fetched, Summary, Branches, Listing, AskRec
                              // The history's.
                              AskPart, PartHolds, Have, Want, TakeOver, TookOver, GuestCounts, Withheld,
                              // The keepers'.
-                             keepers::Request, keepers::Response, AskHead, Head>;
+                             keepers::Request, keepers::Response, AskHead, Head,
+                             // The node's.
+                             AskTallies, SpeechTallies>;
 
 Bytes encode(const Message& message);
 std::optional<Message> decode(Reader& in);

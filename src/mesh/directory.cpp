@@ -65,12 +65,13 @@ bool Directory::learn(Instant now, Announcement announcement) {
   }
   const std::optional<Peer> peer = find(run);
   const std::optional<Peer> other_run = peer ? std::nullopt : find(announcement.member.id);
-  if (other_run && supersedes(now, announcement, entry(*other_run))) replace(now, *other_run);
+  if (other_run && supersedes(now, announcement, entry(*other_run))) remove(now, *other_run);
 
   if (announcement.stage == Announcement::Stage::left || (other_run && is_listed(*other_run))) {
     if (peer) {
       entries_[index(*peer)].announcement.member.speech_frames = announcement.member.speech_frames;
       remove(now, *peer);
+      changes_.back().has_left = announcement.stage == Announcement::Stage::left;
     }
     if (const auto lost = given_up_.find(announcement.member.id);
         lost != given_up_.end() && (lost->second == run || contains(announcement.earlier_runs, lost->second)))
@@ -91,7 +92,7 @@ std::optional<Peer> Directory::admit(Instant now, Announcement announcement) {
   const Entry* known = recall(run);
   if (known && known->announcement.member.id != announcement.member.id) return std::nullopt;
   const std::optional<Peer> other_run = find(announcement.member.id);
-  if (other_run && member(*other_run).run != run) replace(now, *other_run);
+  if (other_run && member(*other_run).run != run) remove(now, *other_run);
 
   confirm({run, announcement.version});
   learn(now, std::move(announcement));
@@ -171,11 +172,6 @@ void Directory::remove(Instant now, Peer peer) {
   const Duration missed_for = now - std::min(now, entry(peer).suspected_at);
   bury(now, entry(peer));
   changes_.push_back({MeshEvent::Kind::gone, peer, missed_for});
-}
-
-void Directory::replace(Instant now, Peer peer) {
-  speakers_replaced_ += member(peer).microphone || member(peer).has_guests;  // they may have spoken
-  remove(now, peer);
 }
 
 void Directory::strike_off(Instant now, Peer peer) {

@@ -74,8 +74,6 @@ class Directory {
   const Member& member(Peer peer) const { return entry(peer).announcement.member; }
   Reach reach(Peer peer) const { return reaches_[index(peer)]; }
   size_t cameras() const { return cameras_; }
-  // How often a run whose microphone was on has given way to the next with no goodbye.
-  uint64_t speakers_replaced() const { return speakers_replaced_; }
   std::span<const Peer> members() const { return members_; }
   const ByRun& by_run() const { return by_run_; }
   // Appends one for each member in that part that is present, and neither suspected nor stale.
@@ -104,7 +102,6 @@ class Directory {
   std::optional<MeshEvent> poll_event();
 
  private:
-  void replace(Instant now, Peer peer);
   std::optional<Peer> list(Instant now, Entry entry);
   void drop_false_claim(Instant now, const Announcement& owners);
   void store(Peer peer, Entry entry);
@@ -114,7 +111,6 @@ class Directory {
   std::vector<Rumour> living_;  // by handle, without a run if it is not
   std::vector<Reach> reaches_;  // by handle; compact, as it is read for every datagram
   size_t cameras_ = 0;          // among the listed
-  uint64_t speakers_replaced_ = 0;
   std::array<uint64_t, kDirectoryParts> sums_{};
   boost::container::flat_set<Peer> not_living_;
   std::vector<bool> listed_;

@@ -7,6 +7,7 @@
 #include "base/datagram.h"
 #include "base/frame.h"
 #include "base/result.h"
+#include "base/speech_tally.h"
 #include "base/status.h"
 #include "base/tuning.h"
 #include "files/disk.h"
@@ -95,6 +96,13 @@ class Node {
   // So much of its user's speech may have been lost before it came here. Listeners count it as missed once a
   // frame follows. False if the meeting would not have heard it.
   bool skip_speech(uint32_t frames);
+  // All that the microphone has given until now has been published or skipped, unless it is not `is_whole`.
+  // From the first call until the microphone goes off, whatever comes after the last is unknown.
+  void tally_speech(Instant now, bool is_whole = true);
+  // One more client keeps speech, or one fewer. While any does, the node asks every source for its tally.
+  void keep_speech(Instant now, bool keeps);
+  // For those: what no tally covers before `end`, which hurries them. With no end, only what is overdue.
+  std::vector<UnknownSpan> unknown_speech(Instant now, std::optional<Instant> end = std::nullopt);
   void watch(Instant now, Watch watch);
   void request_key_frame(Instant now, const PeerId& source);
   void set_cap(Instant now, std::optional<Rate> cap);

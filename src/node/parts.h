@@ -12,6 +12,8 @@
 #include "node/node.h"
 #include "node/own_tracks.h"
 #include "node/rate_keeper.h"
+#include "node/speech_coverage.h"
+#include "node/tally_rounds.h"
 #include "node/unheard_speech.h"
 #include "overview/overseer.h"
 #include "playout/playout.h"
@@ -49,6 +51,10 @@ struct Node::Parts {
   void follow_track(Instant now, Track which);
   void announce_tracks(Instant now);
 
+  // Counting speech at its source: tallying.cpp.
+  void end_tallies(Instant now);
+  std::vector<SpeechTally> own_tallies(Instant now, Instant hearsay_since);
+
   // Leaving: leaving.cpp.
   void begin_handover(Instant now);
   void wait_for_holder(Instant now);
@@ -71,6 +77,12 @@ struct Node::Parts {
   files::Files files;
   UnheardSpeech unheard_speech{mesh, playout,
                                [this](const Member& each) { return is_meant_for_here(each, Track::speech); }};
+  std::optional<SpeechCoverage> coverage;  // while a client keeps speech
+  TallyRounds tally_rounds{mesh,
+                           {std::bind_front(&Parts::own_tallies, this),
+                            [this](Instant now, Instant asked_at, const SpeechTally& tally) {
+                              coverage->take(now, asked_at, tally);
+                            }}};
   Speakers speakers{mesh, std::bind_front(&Parts::role_of, this),
                     [this](const PeerId& id) { return meeting.placement().audience_of(id); }};
   OwnVoices voices{mesh, speakers};
@@ -91,7 +103,10 @@ struct Node::Parts {
   bool had_audiences = false;
   uint64_t quiet_changes_told = 0;
   Instant announce_at = kNever;
-  FrameNumber speech_frames = 0;                           // when the microphone last went on or off
+  int speech_keepers = 0;
+  Instant tallied_at = kNever;    // by the microphone's client, if it tallies
+  Instant doubted_at = kLongAgo;  // the end of the last time that it never accounted for
+  FrameNumber speech_frames = 0;  // when the microphone last went on or off
   std::optional<meeting::OrderCustody::Wait> orders_wait;  // before the hand-over
   Result<> orders_held;
   Instant leave_by = kNever;

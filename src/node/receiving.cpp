@@ -111,6 +111,7 @@ void Node::Parts::follow_members(Instant now) {
     speakers.handle(*event);
     watch_list.handle(*event);
     unheard_speech.handle(now, *event);
+    if (coverage) coverage->handle(now, *event);
     guests->handle(*event);
     if (event->kind == MeshEvent::Kind::gone) {
       delivery->handle_gone(event->peer);
@@ -126,6 +127,7 @@ void Node::Parts::follow_members(Instant now) {
     speakers.invalidate();
     watch_list.invalidate();
     unheard_speech.review_guests(now, meeting.guests());
+    if (coverage) coverage->review_guests(now, meeting.guests());
     guests->invalidate();
     for (const Track which : kTracks) follow_track(now, which);
     members_changed = true;

@@ -81,16 +81,9 @@ Status Node::status(Instant now) const {
                 .streams_relayed = p.delivery->streams_relayed(),
                 .line = p.rates->line(now),
                 .counters = p.counters};
-  const meeting::Quorum::State quorum = p.meeting.history().keeping().quorum().state;
-  status.has_all_voices =
-      quorum == meeting::Quorum::State::here || quorum == meeting::Quorum::State::adjourned;
   for (const Peer peer : p.mesh.members()) {
     if (!p.mesh.is_out_of_touch(now, peer)) continue;
     const Member& member = p.mesh.member(peer);
-    const auto speaks_there = [&](const GuestMember& guest) {
-      return guest.microphone && guest.host == member.run;
-    };
-    status.has_all_voices &= !member.microphone && std::ranges::none_of(p.mesh.guests(), speaks_there);
     status.silent.push_back({member.id, member.name, member.camera || member.microphone, member.has_guests});
   }
   constexpr size_t kMostSilentNamed = 8;
@@ -99,8 +92,7 @@ Status Node::status(Instant now) const {
   status.silent.resize(std::min(status.silent.size(), kMostSilentNamed));
   status.reach_unconfirmed = self.reach_unconfirmed;
   status.voices_capped = p.speakers.times_capped();
-  status.speakers_lost = p.mesh.speakers_replaced() + p.meeting.guests().speakers_lost;
-  status.links_lost = p.mesh.links_lost() + p.meeting.guests().speakers_lost;
+  status.links_lost = p.mesh.links_lost();
   for (const Peer peer : p.mesh.on_site()) status.site.push_back(p.mesh.member(peer).id);
   const std::optional<Peer> gateway = p.uplink.site().gateway();
   if (!status.site.empty()) status.site_gateway = gateway ? p.mesh.member(*gateway).id : self.id;

@@ -18,6 +18,7 @@ void Node::Parts::follow_track(Instant now, Track which) {
   const bool sent = own.on && meeting.may_send(mesh.self(), which);
   if (std::exchange(own.sent, sent) == sent) return;
   if (which == Track::speech) speech_frames = own.next_number();
+  if (which == Track::speech && !sent) end_tallies(now);
   announce_at = sent ? now : now + deadline();
   members_changed = true;
   announce_tracks(now);
@@ -65,6 +66,7 @@ void Node::set_thumbnail(Instant now, Rate rate) {
 void Node::set_microphone(Instant now, bool on) {
   parts_->track(Track::speech).on = on;
   parts_->follow_track(now, Track::speech);
+  if (!on) parts_->tallied_at = kNever;
 }
 
 void Node::set_speech_level(Instant now, AudioLevel level) {

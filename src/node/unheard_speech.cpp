@@ -89,6 +89,37 @@ void UnheardSpeech::note_frame(const Member& source, FrameNumber number, Instant
     playout_.miss_start(source.id, stream_of(source.run, Track::speech), speaker.next, number);
   speaker.came_midway = false;
   speaker.next = std::max(speaker.next, number);
+  speaker.heard_at = sent_at;
+}
+
+bool UnheardSpeech::lacks(RunTag run, FrameNumber count) const {
+  const auto found = speakers_.find(run);
+  return found != speakers_.end() && !found->second.is_elsewhere && !found->second.came_midway &&
+         overdue(run, {0, count}) > 0;
+}
+
+void UnheardSpeech::note_tally(Instant now, RunTag run, FrameNumber count, Instant asked_at) {
+  const auto found = speakers_.find(run);
+  if (found == speakers_.end() || found->second.is_elsewhere) return;
+  Speaker& speaker = found->second;
+  // An earlier one may be from before it came back to this audience.
+  if (speaker.came_midway && asked_at < speaker.listed_at) return;
+  const StreamId stream = stream_of(run, Track::speech);
+  if (!std::exchange(speaker.came_midway, false)) {
+    playout_.miss_start(speaker.id, stream, speaker.next, count);
+    playout_.miss_end(now, speaker.id, stream, count);
+  }
+  speaker.next = std::max(speaker.next, count);
+}
+
+void UnheardSpeech::add_hearsay(Instant now, Instant since, std::vector<SpeechTally>& tallies) const {
+  for (const auto& [run, speaker] : speakers_) {
+    if (speaker.heard_at < since) continue;
+    tallies.push_back({.run = run,
+                       .frames = speaker.next,
+                       .open_ms = SpeechTally::ms_between(since, now),
+                       .is_hearsay = true});
+  }
 }
 
 uint64_t UnheardSpeech::overdue(RunTag run, FrameSpan due) const {

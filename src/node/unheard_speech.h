@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "base/speech_tally.h"
 #include "meeting/guest_list.h"
 #include "mesh/mesh.h"
 #include "playout/playout.h"
@@ -28,6 +29,15 @@ class UnheardSpeech {
   // How many of the frames that are `due` have been neither played nor reported as missed.
   uint64_t overdue(RunTag run, FrameSpan due) const;
 
+  bool knows(RunTag run) const { return speakers_.contains(run); }
+  bool is_meant(RunTag run) const { return !knows(run) || !speakers_.at(run).is_elsewhere; }
+  // Whether any frame below `count` has been neither played nor reported as missed.
+  bool lacks(RunTag run, FrameNumber count) const;
+  // That source had sent so many at some time after `asked_at`, and they can no longer be played.
+  void note_tally(Instant now, RunTag run, FrameNumber count, Instant asked_at);
+  // Of every voice that this node has heard since then.
+  void add_hearsay(Instant now, Instant since, std::vector<SpeechTally>& tallies) const;
+
  private:
   struct Speaker {
     PeerId id;
@@ -36,6 +46,7 @@ class UnheardSpeech {
     // It was speaking when this node came, and nothing says how far it had got.
     bool came_midway = false;
     bool is_elsewhere = false;
+    Instant heard_at = kLongAgo;
   };
 
   Instant list_whole_at();  // for the first time

@@ -16,7 +16,7 @@ constexpr size_t kMostPackets = 15;
 // In dB below full scale. Speech on a telephone is near 26, and an idle line below 60.
 constexpr double kTalksAbove = 52;
 constexpr int kPacketsToFallSilent = 25;
-constexpr media::Cadence::Sender kExchange{
+constexpr Cadence::Sender kExchange{
     .least_hangover = 100ms, .surely_a_word = 32, .words_above_noise = 10, .voice_at_first = 20};
 constexpr size_t kPacketsOfABreak = 25;
 constexpr size_t kPacketsOfADeadLine = 100;

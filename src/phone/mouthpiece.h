@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "base/frame.h"
-#include "media/cadence.h"
+#include "phone/cadence.h"
 #include "phone/line_codec.h"
 
 namespace tidemesh::phone {
@@ -43,7 +43,7 @@ class Mouthpiece {
   bool is_filling_ = true;
   double level_ = kSilentLevel;
   int quiet_packets_;
-  media::Cadence cadence_;
+  Cadence cadence_;
   Duration idle_for_{};  // since the last packet
   bool is_paused_ = false;
   size_t dropped_samples_ = 0;

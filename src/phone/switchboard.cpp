@@ -15,6 +15,7 @@ constexpr Duration kMostCatchingUp = 200ms;
 // After this program was held up, all that has waited in its sockets is read within this.
 constexpr Duration kBacklogLasts = 2s;
 constexpr Duration kLongestPacket = 60ms;
+constexpr Duration kTallyGap = 250ms;
 
 std::string digits_in(std::string_view text) {
   std::string digits;
@@ -54,6 +55,12 @@ void Switchboard::change_codec(CallId id, LineCodec codec) {
 void Switchboard::add_sound(CallId id, ByteView packet) {
   Call& call = calls_.at(id);
   if (call.dialogue.is_on_air()) call.mouthpiece.add(packet);
+  call.has_line_spoken = true;
+}
+
+void Switchboard::note_pause(CallId id) {
+  calls_.at(id).mouthpiece.note_pause();
+  calls_.at(id).has_line_spoken = true;
 }
 
 void Switchboard::press(Instant now, CallId id, char key) {
@@ -266,6 +273,7 @@ void Switchboard::handle_timeout(Instant now) {
         votes_.forget(id, *failed);
       if (!are_seats_owed || call.is_known_to_node || call.dialogue.is_interrupted()) tell_node_of(call);
       send_speech(now, id, call);
+      send_tally(now, id, call);
     }
     send_sound();
   }
@@ -352,6 +360,16 @@ void Switchboard::send_speech(Instant now, CallId id, Call& call) {
   // What waited while this program was held up has been told of.
   if (lost > 0 && now >= woke_at_ + kBacklogLasts) out_.tell_node(api::GuestGap{id, lost});
   if (speech) out_.tell_node(api::GuestSpeech{id, speech->level, now, speech->packet});
+}
+
+// A line that sends nothing may be pausing or dead. The number of its next packet shows which.
+void Switchboard::send_tally(Instant now, CallId id, Call& call) {
+  const bool is_heard_until_now =
+      std::exchange(call.has_line_spoken, false) || !call.dialogue.is_on_air() || call.dialogue.is_on_hold();
+  if (!is_heard_until_now || !has_node_ || !call.is_known_to_node || now < call.tallied_at + kTallyGap)
+    return;
+  call.tallied_at = now;
+  out_.tell_node(api::Tally{id});
 }
 
 void Switchboard::send_sound() {

@@ -43,7 +43,7 @@ class Switchboard {
   void add_sound(CallId id, ByteView packet);
   void press(Instant now, CallId id, char key);
   void set_on_hold(CallId id, bool on_hold);
-  void note_pause(CallId id) { calls_.at(id).mouthpiece.note_pause(); }
+  void note_pause(CallId id);
   void note_short_loss(CallId id, size_t packets) { calls_.at(id).mouthpiece.note_lost(packets); }
   // Enough packets in a row have failed to come to hide a key.
   void note_loss(Instant now, CallId id, Duration length);
@@ -77,7 +77,9 @@ class Switchboard {
     std::optional<api::GuestState>
         state{};  // the node's latest, which does not hold while the node is silent
     std::optional<Instant> last_heard_at{};
-    uint32_t unsent_frames = 0;  // for which the microphone was on and the node was away
+    uint32_t unsent_frames = 0;    // for which the microphone was on and the node was away
+    bool has_line_spoken = false;  // in the last packet's time
+    Instant tallied_at = kLongAgo;
   };
 
   void follow_meeting(const Status& status);
@@ -95,6 +97,7 @@ class Switchboard {
   bool may_have_waited(Instant read_at) const;
   void tell_of_loss(CallId id, Duration length);
   void send_speech(Instant now, CallId id, Call& call);
+  void send_tally(Instant now, CallId id, Call& call);
   void send_sound();
 
   Prompts prompts_;

@@ -23,8 +23,8 @@ Loss loss_of(SpeechGaps::Gap::Kind kind) {
       return Loss::many_voices;
     case out_of_touch:
       return Loss::out_of_touch;
-    case lacks_listeners:
-      return Loss::lacks_listeners;
+    case unknown:
+      return Loss::unknown_speech;
     case cut_off:
     case awaits_others:
       break;
@@ -47,10 +47,17 @@ void Gaps::note(const PeerId& source, Loss loss, Duration length) {
 
 void Gaps::collect() {
   for (const auto& [kind, source, from] : speech_.take(now_)) {
-    // To be the first to come is worth a warning. It is a loss only if nobody has come by the end.
-    const bool is_early = kind == SpeechGaps::Gap::Kind::awaits_others;
-    add_to(found_, {source, loss_of(kind), is_early ? kLongAgo : from, is_early ? kLongAgo : now_});
+    // These are worth a warning, but only the end shows whether they are a loss.
+    using enum SpeechGaps::Gap::Kind;
+    const bool may_pass = kind == awaits_others || kind == out_of_touch || kind == unknown;
+    const Loss loss = kind == unknown && source == PeerId{} ? Loss::out_of_touch : loss_of(kind);
+    add_to(found_, {source, loss, may_pass ? kLongAgo : from, may_pass ? kLongAgo : now_});
   }
+}
+
+void Gaps::note_unknown(const api::UnknownSpeech& unknown) {
+  speech_.note_unknown(unknown.spans);
+  collect();
 }
 
 void Gaps::note_played(const PlayFrame& frame) {

@@ -15,12 +15,14 @@ class Gaps {
  public:
   explicit Gaps(Instant now = {}) : now_(now), speech_(now) {}
 
-  // Before each notice, and several times a second. True if the node is to be asked for its status.
+  // Before each notice, and several times a second. True if the node is to be asked for its status,
+  // and for the speech that is unknown.
   bool take_turn(Instant now);
   void note_played(const PlayFrame& frame);
   void note_missed(const MissedFrames& missed);
   // `cameras` are those that the recorder has asked for.
   void note_status(const Status& status, const std::vector<PeerId>& cameras);
+  void note_unknown(const api::UnknownSpeech& unknown);
   void note_standing(bool is_in);
   void note_scene(const Scene& scene);
 

@@ -5,7 +5,6 @@
 #include <set>
 
 #include "media/publisher.h"
-#include "media/stalled_feed.h"
 #include "recorder/source.h"
 #include "recorder/transcoders.h"
 
@@ -70,7 +69,6 @@ class Ingest {
   bool gives_up() {
     const Instant now = host_now();
     if (node_) node_ = publisher_.attend();
-    if (now >= speech_.overdue_at()) lose_speech(speech_.take_overdue(now));
     has_stalled_ |= heard_at_ != kNever && now >= heard_at_ + kSourcePatience;
     return stop_ || !node_ || has_stalled_;
   }
@@ -107,7 +105,6 @@ class Ingest {
   }
 
   Result<> take_picture(const AVFrame& picture, Duration time) {
-    speech_.note_picture(host_now());
     note_standstill();
     const Duration length = std::clamp<Duration>(time - std::exchange(picture_time_, time), 0s, 100ms);
     if (!picture_pace_.admits(host_now(), length)) {
@@ -139,7 +136,7 @@ class Ingest {
 
   void publish(const SoundTranscoder::Packet& packet) {
     const Instant now = host_now();
-    const Duration lost = speech_.hear(now, packet.frame.time, packet.level, SoundTranscoder::kPacket);
+    const Duration lost = publisher_.tally().hear(now, 0, packet.frame.time, SoundTranscoder::kPacket);
     if (lost > 0s) lose_speech(lost);
     if (sound_pace_.admits(now, SoundTranscoder::kPacket))
       return publisher_.publish(Track::speech, packet.frame);
@@ -175,7 +172,6 @@ class Ingest {
   Pace picture_pace_{400ms};
   SoundTranscoder sound_;
   Pace sound_pace_{1s};
-  media::StalledFeed speech_;
   Source source_{[this] { return gives_up(); }};  // the last, since its end asks that too
 };
 

@@ -36,12 +36,10 @@ const char* words_for(Loss loss) {
       return "their speech did not reach this program in time";
     case Loss::missed_video:
       return "their video does not reach this node, or its line has no room for it";
+    case Loss::unknown_speech:
+      return "this node has lost touch with their microphone, so what they say is unknown";
     case Loss::out_of_touch:
-      return "this node has lost touch with some members: if they are still there, what they say meanwhile "
-             "is "
-             "not recorded";
-    case Loss::lacks_listeners:
-      return "this node has lost touch with some members, whose microphones were off";
+      return "this node has lost touch with some members, and what they say meanwhile is not recorded";
     case Loss::out_of_meeting:
       return "this node is cut off or out of the meeting, and nobody else is recorded meanwhile";
     case Loss::node_silent:
@@ -56,12 +54,14 @@ const char* words_for(Loss loss) {
   return "the picture stands still, because this program was held up or the disk or the encoder has stalled";
 }
 
+bool is_a_doubt(Loss loss) { return loss == Loss::unknown_speech || loss == Loss::out_of_touch; }
+
+}  // namespace
+
 std::string clock_time(Duration at) {
   if (at >= 1h) return fmt::format("{}:{:02}:{:02}", at / 1h, at % 1h / 1min, at % 1min / 1s);
   return fmt::format("{}:{:02}", at / 1min, at % 1min / 1s);
 }
-
-}  // namespace
 
 void add_to(Losses& losses, const Lack& lack) {
   const Lack& known = *losses.insert(lack).first;
@@ -108,7 +108,7 @@ std::optional<std::string> LossReport::note(const PeerId& source, const std::str
     return std::nullopt;
   }
   Entry& entry = entries_[{source, loss}];
-  if (loss != Loss::lacks_listeners) entry.spans.add(from, to);
+  entry.spans.add(from, to);
   if (!entry.words.empty()) return std::nullopt;
   return entry.words =
              is_nobodys ? words_for(loss)
@@ -128,14 +128,17 @@ void LossReport::excuse_camera(const PeerId& source, Duration from, Duration to)
 std::string LossReport::times() const {
   Spans all = unlisted_;
   for (const auto& [which, entry] : entries_) {
-    if (which.second != Loss::out_of_touch) all.add(entry.spans);
+    if (!is_a_doubt(which.second)) all.add(entry.spans);
   }
   return all.to_string();
 }
 
 std::string LossReport::doubts() const {
-  const auto entry = entries_.find({PeerId{}, Loss::out_of_touch});
-  return entry == entries_.end() ? "" : entry->second.spans.to_string();
+  Spans all;
+  for (const auto& [which, entry] : entries_) {
+    if (is_a_doubt(which.second)) all.add(entry.spans);
+  }
+  return all.to_string();
 }
 
 std::vector<std::string> LossReport::lines() const {

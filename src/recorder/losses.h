@@ -20,9 +20,9 @@ enum class Loss : uint8_t {
   no_tile,
   missed_speech,
   missed_video,
+  unknown_speech,
   // From here on they are nobody's in particular.
   out_of_touch,
-  lacks_listeners,  // only told of: it has no place in the file
   out_of_meeting,
   node_silent,
   many_voices,
@@ -46,6 +46,9 @@ using Losses = std::set<Lack>;
 // One of the same source and kind grows to cover it.
 void add_to(Losses& losses, const Lack& lack);
 
+// As "12:02", or "1:05:00".
+std::string clock_time(Duration at);
+
 // All that a recording lacks, and where in the file.
 class LossReport {
  public:
@@ -61,7 +64,7 @@ class LossReport {
   std::vector<std::string> lines() const;
   // Of them all, as "0:06-0:46, 12:00-12:02". Empty if nothing is lacking.
   std::string times() const;
-  // The same for when members were out of touch, which is a loss only if they talked on.
+  // The same for what is unknown, which is a loss only if somebody spoke.
   std::string doubts() const;
 
  private:

@@ -6,7 +6,6 @@
 #include "base/overloaded.h"
 #include "client/client.h"
 #include "client/within_reach.h"
-#include "recorder/aftermath.h"
 #include "recorder/destination.h"
 #include "recorder/gaps.h"
 #include "recorder/handover.h"
@@ -21,6 +20,8 @@ constexpr Duration kLongestWait = 100ms;
 // Leaves over half of a picture's time for drawing and encoding it.
 constexpr Duration kPatienceWithDecoders = 15ms;
 constexpr Duration kKeyRequestInterval = 1s;
+// Beyond the deadline. It is several rounds, and leaves a supervisor's 10 s enough for the rest.
+constexpr Duration kTalliesComeWithin = 4s;
 
 Result<> write_until(const std::atomic<bool>& ended, Recording& recording, Handover& handover,
                      SubtitleFile& subtitles) {
@@ -60,7 +61,10 @@ class Listener {
     const Instant began = api_now();
     return client_.wait(has_read_all_ || gaps_.breaks().has_backlog() ? kLongestWait : 0ms)
         .map([&](std::optional<api::Notice> notice) {
-          if (gaps_.take_turn(api_now())) client_.send(api::GetStatus{});
+          if (gaps_.take_turn(api_now())) {
+            client_.send(api::GetStatus{});
+            client_.send(api::GetUnknownSpeech{});
+          }
           has_read_all_ = !notice && !gaps_.breaks().has_backlog();
           if (has_read_all_) handover_.note_all_read(read_until_ = began);
           if (notice) std::visit([this](auto& which) { handle(std::move(which)); }, *notice);
@@ -75,23 +79,42 @@ class Listener {
     }
   }
 
+  // Waits for the tallies that cover the end. Whatever they show to be missed may be from before it.
   Losses find_last_losses(Instant end) {
-    Aftermath aftermath{end, status_};
-    while (!aftermath.is_over() && !gaps_.breaks().is_on(Break::Kind::node_silent)) {
+    std::optional<api::UnknownSpeech> last;
+    const auto is_settled = [&] {
+      const bool is_overdue = api_now() >= end + status_.deadline + kTalliesComeWithin;
+      return last && (is_overdue || std::ranges::none_of(last->spans, &UnknownSpan::is_awaited));
+    };
+    for (Instant ask_at = end; !is_settled() && !gaps_.breaks().is_on(Break::Kind::node_silent);) {
       if (gaps_.take_turn(api_now())) client_.send(api::GetStatus{});
+      if (api_now() >= ask_at) client_.send(api::GetUnknownSpeech{end});
+      if (api_now() >= ask_at) ask_at = kNever;
       const Result<std::optional<api::Notice>> notice = client_.wait(kLongestWait);
       if (!notice) break;
       if (!*notice) continue;
       std::visit(Overloaded{[&](const api::Frame& frame) { gaps_.note_played(frame); },
                             [&](const MissedFrames& missed) { handle(missed); },
-                            [&](const Status& status) {
-                              handle(status);
-                              aftermath.note_status(api_now(), status);
+                            [&](const Status& status) { handle(status); },
+                            [&](const api::UnknownSpeech& unknown) {
+                              if (!unknown.end) return;
+                              last = unknown;
+                              ask_at = api_now() + kLongestWait;
                             },
                             [](const auto&) {}},
                  **notice);
     }
-    return aftermath.before_the_end(gaps_.take());
+    Losses losses;
+    for (const Lack& lack : gaps_.take()) {
+      if (lack.loss == Loss::missed_speech) {
+        losses.insert({lack.source, lack.loss, std::min(lack.from - status_.deadline, end), end});
+      } else if (lack.source == PeerId{} && lack.from < end) {
+        losses.insert({{}, lack.loss, lack.from, std::min(lack.to, end)});
+      }
+    }
+    if (!last) add_to(losses, {{}, Loss::node_silent, end, end});
+    if (last) silences_.note_unknown(std::move(last->spans), end);
+    return losses;
   }
 
   const Silences& silences() const { return silences_; }
@@ -106,16 +129,17 @@ class Listener {
     handover_.put(std::move(frame));
   }
   void handle(MissedFrames missed) { gaps_.note_missed(missed); }
+  void handle(api::UnknownSpeech unknown) { gaps_.note_unknown(unknown); }
   void handle(Status status) {
     gaps_.note_status(status, watch_.cameras);
-    silences_.note_status(api_now(), status, present_);
+    silences_.note_status(api_now(), status);
     status_ = std::move(status);
   }
   void handle(api::MeetingState state) {
     meeting_ = std::move(state.json);
     const std::optional<Scene> scene = scene_of(meeting_, grid_);
     gaps_.note_standing(scene.has_value());
-    if (scene) present_ = scene->names;
+    if (scene) silences_.note_names(scene->names);
     if (scene) subtitles_.put_hidden(scene->hidden);
     choose_scene();
   }
@@ -151,20 +175,12 @@ class Listener {
   ScreenWatch screen_;
   Gaps gaps_{api_now()};
   Silences silences_;
-  std::map<PeerId, std::string> present_;
   Instant read_until_ = api_now();  // whatever is read next was sent after that
   Status status_;
   bool widened_ = false;
   bool has_read_all_ = false;
   Instant asked_at_ = kLongAgo;
 };
-
-LossReport settle_losses(const Recording& recording, const Silences& silences) {
-  LossReport losses = recording.losses();
-  for (const Silences::Silence& each : silences.all())
-    losses.excuse_camera(each.member.id, recording.length(each.from), recording.length(each.to));
-  return losses;
-}
 
 }  // namespace
 
@@ -181,6 +197,7 @@ Result<> record(const std::filesystem::path& api_socket, const media::RecordOpti
   const Result<Destination> to = Destination::open(options, size, stop);
   if (!to) return tl::unexpected{to.error()};
   client->send(api::FollowMeeting{});
+  client->send(api::GetUnknownSpeech{});
   fmt::print("{} to {}. Everybody in the meeting can see that. Ctrl-C ends it.\n",
              options.is_live() ? "Streaming" : "Recording", to->name);
   std::fflush(stdout);
@@ -203,7 +220,8 @@ Result<> record(const std::filesystem::path& api_socket, const media::RecordOpti
   const Result<> written = writing.get();
   const Result<> subtitled = subtitles.finish(recording);
   for (const Lack& lack : last) recording.note_loss(lack);
-  const LossReport losses = settle_losses(recording, listener.silences());
+  LossReport losses = recording.losses();
+  const std::string alone = listener.silences().settle(losses, end - recording.length(end));
   for (const std::string& line : losses.lines()) std::fprintf(stderr, "tidemesh: %s\n", line.c_str());
   return written.and_then([&]() -> Result<> {
     const Duration length = recording.length(end);
@@ -215,12 +233,9 @@ Result<> record(const std::filesystem::path& api_socket, const media::RecordOpti
     if (const std::string times = losses.times(); !times.empty())
       return options.address ? fail("the stream lacks some of the meeting, at {}", times)
                              : fail("the file lacks some of the meeting, at {}", times);
-    const std::string absent = listener.silences().names_of_the_absent();
-    if (losses.doubts().empty() && !absent.empty())
-      fmt::print("Gone with no goodbye, and with no microphone on: {}.\n", absent);
+    if (!alone.empty()) fmt::print("Fell silent alone, with no microphone on: {}.\n", alone);
     if (!subtitled || losses.doubts().empty()) return subtitled;
-    return fail("{}, but members fell silent at {}, and may have talked on beyond a cut{}", kWithinReach,
-                losses.doubts(), absent.empty() ? "" : "; not back by the end: " + absent);
+    return fail("{}, but what some said at {} is unknown", kWithinReach, losses.doubts());
   });
 }
 

@@ -2,52 +2,64 @@
 
 #include <fmt/ranges.h>
 
-#include <functional>
-#include <ranges>
+#include <algorithm>
 
-#include "base/algorithms.h"
 #include "base/text.h"
 
 namespace tidemesh::recorder {
 namespace {
 
-// The list of members can be a little older than a status, and still have one who has been given up.
-constexpr int kListingsOfAReturn = 3;
+// Statuses come a second apart.
+constexpr Duration kShortestReturn = 3s;
 // Members can be made up without end.
 constexpr size_t kMostSilences = 4096;
-constexpr size_t kMostNames = 8;
+constexpr size_t kMostNames = 32768;
 
 }  // namespace
 
-bool Silences::is_back(const Silence& silence) { return silence.listed_in >= kListingsOfAReturn; }
+void Silences::note_names(const std::map<PeerId, std::string>& names) {
+  if (names_.size() >= kMostNames) names_.clear();
+  for (const auto& [id, name] : names) names_[id] = name;
+}
 
-void Silences::note_status(Instant now, const Status& status, const std::map<PeerId, std::string>& present) {
+void Silences::note_status(Instant now, const Status& status) {
   for (const SilentMember& member : status.silent) {
-    const auto is_theirs = [&](const Silence& each) { return each.member.id == member.id && !is_back(each); };
-    if (const auto open = std::ranges::find_if(all_, is_theirs); open != all_.end()) {
+    names_.try_emplace(member.id, printable(member.name));
+    const auto open = std::ranges::find_if(out_of_touch_, [&](const UnknownSpan& each) {
+      return each.source == member.id && now < each.to + kShortestReturn;
+    });
+    if (open != out_of_touch_.end()) {
       open->to = now;
-    } else if (all_.size() < kMostSilences) {
-      all_.push_back({member, now, now});
+    } else if (out_of_touch_.size() < kMostSilences) {
+      out_of_touch_.push_back({member.id, now, now});
     }
-  }
-  for (Silence& each : all_ | std::views::filter(std::not_fn(is_back))) {
-    const bool is_listed =
-        !contains(status.silent, each.member.id, &SilentMember::id) && present.contains(each.member.id);
-    each.listed_in = is_listed ? each.listed_in + 1 : 0;
   }
 }
 
-std::string Silences::names_of_the_absent() const {
-  std::vector<std::string> names;
-  for (const Silence& each : all_) {
-    const SilentMember& member = each.member;
-    if (each.listed_in > 0) continue;
-    names.push_back(member.name.empty() ? member.id.to_string().substr(0, 8) : printable(member.name));
-    if (member.has_guests) names.back() += " (who had guests)";
+void Silences::note_unknown(std::vector<UnknownSpan> spans, Instant end) {
+  unknown_ = std::move(spans);
+  for (UnknownSpan& span : unknown_) span.to = std::min(span.to, end);
+  std::ranges::sort(unknown_, {}, &UnknownSpan::from);
+}
+
+std::string Silences::settle(LossReport& report, Instant start) const {
+  for (const UnknownSpan& span : out_of_touch_)
+    report.excuse_camera(span.source, span.from - start, span.to - start);
+  std::vector<std::string> alone;
+  for (const auto& [source, from, to, is_alone, is_awaited] : unknown_) {
+    if (to < start) continue;
+    const auto known = names_.find(source);
+    const std::string name =
+        known == names_.end() || known->second.empty() ? source.to_string().substr(0, 8) : known->second;
+    if (is_alone) {
+      alone.push_back(fmt::format("{} at {}-{}", name, clock_time(std::max(from, start) - start),
+                                  clock_time(to - start + 1s)));
+    } else {
+      report.note(source, name, source == PeerId{} ? Loss::out_of_touch : Loss::unknown_speech, from - start,
+                  to - start);
+    }
   }
-  const size_t named = std::min(names.size(), kMostNames);
-  return fmt::format("{}{}", fmt::join(std::span{names}.first(named), ", "),
-                     named < names.size() ? " and others" : "");
+  return fmt::format("{}", fmt::join(alone, ", "));
 }
 
 }  // namespace tidemesh::recorder

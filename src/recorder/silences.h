@@ -1,33 +1,26 @@
 #pragma once
 
-#include <map>
-
+#include "base/speech_tally.h"
 #include "base/status.h"
+#include "recorder/losses.h"
 
 namespace tidemesh::recorder {
 
-// Follows the members who fall silent with no goodbye. A crash looks like a cut, beyond which they may talk
-// on, even with somebody of whom this side never hears.
+// Follows those who fall silent with no goodbye, and puts them in the report at the end.
 class Silences {
  public:
-  struct Silence {
-    SilentMember member;
-    Instant from;
-    Instant to;
-    int listed_in = 0;  // statuses in a row since then
-  };
+  void note_names(const std::map<PeerId, std::string>& names);
+  void note_status(Instant now, const Status& status);
+  // What no tally has covered by the end.
+  void note_unknown(std::vector<UnknownSpan> spans, Instant end);
 
-  // `present` are all whom the meeting lists.
-  void note_status(Instant now, const Status& status, const std::map<PeerId, std::string>& present);
-
-  const std::vector<Silence>& all() const { return all_; }
-  // Of those who are not back, in words. Empty if there are none.
-  std::string names_of_the_absent() const;
+  // `start` is that of the file. Returns, in words, those whom nobody can have heard meanwhile.
+  std::string settle(LossReport& report, Instant start) const;
 
  private:
-  static bool is_back(const Silence& silence);
-
-  std::vector<Silence> all_;
+  std::map<PeerId, std::string> names_;
+  std::vector<UnknownSpan> out_of_touch_;
+  std::vector<UnknownSpan> unknown_;
 };
 
 }  // namespace tidemesh::recorder

@@ -12,6 +12,8 @@
 namespace tidemesh {
 namespace {
 
+// Less than the 10 s after which a caller is told that the vote has failed.
+constexpr Duration kCopiesAwaitedFor = 8s;
 constexpr Duration kLocalPingGap = 1s;
 constexpr Duration kStateReviewGap = 50ms;
 
@@ -67,6 +69,10 @@ void LocalGuest::skip_speech(Instant now, uint32_t frames) {
   publish(now, now, media::kOpusSilence);
 }
 
+void LocalGuest::tally_speech(Instant now) {
+  if (stay_) node_.guests().tally_speech(now, stay_->id);
+}
+
 void LocalGuest::speak(Instant now, Instant handed_at, const api::GuestSpeech& speech) {
   // What may not be sent takes no numbers, so that nobody counts it as missed.
   if (!may_speak()) return;
@@ -91,6 +97,7 @@ void LocalGuest::set_hand(Instant now, bool up) {
 
 Result<> LocalGuest::vote(Instant now, const api::GuestVote& vote) {
   if (!stay_ || !stay_->is_taken_in) return fail("guest {} is not in the meeting", vote.number);
+  voted_at_ = now;
   return cast_for_guest(now, node_.meeting(), identity_, vote.question, vote.choice, last_ballot_);
 }
 
@@ -136,7 +143,7 @@ bool LocalGuest::tend(Instant now) {
 void LocalGuest::tell(Instant now, Bytes& out) {
   if (now < review_at_) return;
   review_at_ = now + kStateReviewGap;
-  const api::GuestState latest = state();
+  const api::GuestState latest = state(now);
   // First, so that no client puts them on the air before it knows of a mute that it has missed.
   if (latest.standing == api::GuestStanding::admitted) {
     if (const api::GuestPast news = past(); std::exchange(told_past_, news) != news) api::encode(news, out);
@@ -171,7 +178,7 @@ api::GuestPast LocalGuest::past() const {
   return past;
 }
 
-api::GuestState LocalGuest::state() const {
+api::GuestState LocalGuest::state(Instant now) const {
   const meeting::Meeting& meeting = node_.meeting();
   api::GuestState state{wishes_.number, identity_.id()};
   if (found_no_room_) state.standing = api::GuestStanding::no_room;
@@ -189,7 +196,9 @@ api::GuestState LocalGuest::state() const {
   if (open == votes.end()) return state;
   state.question = open->id;
   if (meeting::are_numbered(open->choices)) state.choices = static_cast<uint8_t>(open->choices.size());
-  if (open->own && open->own->state == meeting::Vote::Own::State::counted)
+  if (open->own && open->own->state == meeting::Vote::Own::State::counted &&
+      (meeting.has_all_copies(open->own->copies.value_or(meeting::Custody::kCopies)) ||
+       now >= voted_at_ + kCopiesAwaitedFor))
     state.counted = open->own->choice + 1;
   return state;
 }

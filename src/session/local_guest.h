@@ -19,6 +19,7 @@ class LocalGuest {
   Result<> set(Instant now, const api::SetGuest& request);
   void speak(Instant now, Instant handed_at, const api::GuestSpeech& speech);
   void skip_speech(Instant now, uint32_t frames);
+  void tally_speech(Instant now);
   void speak_to(AudienceId audience) { believed_ = audience; }
   void set_hand(Instant now, bool up);
   Result<> vote(Instant now, const api::GuestVote& vote);
@@ -57,7 +58,7 @@ class LocalGuest {
   void draw_key(Instant now, const guest::DrawKey& draw);
   meeting::Stamp next_stay();
   bool may_speak() const;
-  api::GuestState state() const;
+  api::GuestState state(Instant now) const;
   api::GuestPast past() const;
 
   Node& node_;
@@ -71,6 +72,7 @@ class LocalGuest {
   meeting::Stamp stamp_ = 0;
   meeting::Stamp last_stay_ = 0;
   uint64_t last_ballot_ = 0;
+  Instant voted_at_ = kLongAgo;
   KeyNumber key_number_ = 0;
   bool found_no_room_ = false;
   Instant ping_at_ = kLongAgo;  // or connect, while there is no stay

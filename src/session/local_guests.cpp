@@ -42,6 +42,11 @@ Result<> LocalGuests::skip_speech(Instant now, const api::GuestGap& request) {
   return find(request.number).map([&](LocalGuest* guest) { guest->skip_speech(now, request.frames); });
 }
 
+Result<> LocalGuests::tally_speech(Instant now, const api::Tally& request) {
+  if (!request.is_whole) return fail("tell of a guest's holes with guest_gap");
+  return find(request.number).map([&](LocalGuest* guest) { guest->tally_speech(now); });
+}
+
 Result<> LocalGuests::set_hand(Instant now, const api::GuestHand& request) {
   return find(request.number).map([&](LocalGuest* guest) { guest->set_hand(now, request.up); });
 }

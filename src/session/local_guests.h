@@ -16,6 +16,7 @@ class LocalGuests {
   void follow_removals();
   Result<> set(Instant now, const api::SetGuest& request);
   Result<> speak(Instant now, Instant handed_at, const api::GuestSpeech& request);
+  Result<> tally_speech(Instant now, const api::Tally& request);
   Result<> skip_speech(Instant now, const api::GuestGap& request);
   Result<> set_hand(Instant now, const api::GuestHand& request);
   Result<> speak_to(const api::GuestSpeakTo& request);

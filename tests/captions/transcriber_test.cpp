@@ -25,6 +25,8 @@ class ATranscriber : public testing::Test {
   }
   void answer(const api::Request& request) {
     if (std::holds_alternative<api::GetStatus>(request)) unread.emplace_back(status);
+    if (std::holds_alternative<api::GetUnknownSpeech>(request) && now >= unknown_from + 3s)
+      unread.emplace_back(api::UnknownSpeech{.spans = {{ada, unknown_from, now, is_alone}}});
     const auto* act = std::get_if<api::Act>(&request);
     if (act == nullptr) return;
     if (refusal.empty()) saved.push_back(nlohmann::json::parse(act->json)["text"]);
@@ -60,6 +62,8 @@ class ATranscriber : public testing::Test {
   Instant now{100s};
   Status status{.joined = true, .links = 1};
   std::vector<api::Notice> unread;
+  Instant unknown_from = now + 1h;
+  bool is_alone = false;
   bool is_paused = false;
   bool is_node_paused = false;
   std::string refusal;
@@ -105,12 +109,22 @@ TEST_F(ATranscriber, MarksACutAndSpeechThatWasMissed) {
 TEST_F(ATranscriber, MarksTheTimeInWhichSomeMembersWereBeyondACut) {
   say_words(1);
   status = {.joined = true, .links = 1, .out_of_touch = 2, .links_lost = 1};
+  unknown_from = now;
   say_words(5, false);
   status.out_of_touch = 0;
+  unknown_from = now + 1h;
   say_words(2, false);
-  EXPECT_THAT(finish(), testing::UnorderedElementsAre("word", "[…? 13 s]"));
+  EXPECT_THAT(finish(), testing::UnorderedElementsAre("word", "[…? 10 s]"));
   EXPECT_TRUE(transcriber.is_in_doubt());
   EXPECT_TRUE(transcriber.is_whole());
+}
+
+TEST_F(ATranscriber, MarksNothingForAListenerWhoFallsSilentAlone) {
+  status = {.joined = true, .links = 1, .out_of_touch = 1, .links_lost = 1};
+  std::tie(unknown_from, is_alone) = std::pair{now, true};
+  say_words(5, false);
+  EXPECT_THAT(finish(), testing::IsEmpty());
+  EXPECT_FALSE(transcriber.is_in_doubt());
 }
 
 TEST_F(ATranscriber, MarksVoicesThatMayBeHeldBack) {

@@ -112,7 +112,8 @@ TEST_F(Confirmed, SoIsTheBallotOfACaller) {
   ASSERT_TRUE(
       comes_to([&] { return caller.standing == api::GuestStanding::admitted && caller.question != 0; }));
   bridge.send(api::GuestVote{1, caller.question, 2});
-  ASSERT_TRUE(comes_to([&] { return caller.counted == 2 && past.few_copies == 0; }));
+  ASSERT_TRUE(comes_to([&] { return caller.counted == 2; }));
+  ASSERT_EQ(past.few_copies, 0U);
   expect_on_each_other_disk("vote --json", "[0,1]");
 }
 

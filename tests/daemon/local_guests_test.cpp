@@ -290,6 +290,7 @@ TEST_F(PeopleOfAClient, HaveSpeechThatItLostCountedAsMissed) {
 class PeopleOfAClientWhoSpeak : public PeopleOfAClient {
  protected:
   void SetUp() override {
+    all[0].keep_speech(all.now, true);
     bring(1);
     run_for(2s);
     ASSERT_EQ(frames_heard(), 50);
@@ -299,8 +300,8 @@ class PeopleOfAClientWhoSpeak : public PeopleOfAClient {
     while (!all[1].has_left()) all.run_for(1ms);
   }
   bool is_in_doubt() {
-    all.run_for(5s);
-    return all[0].status(all.now).links_lost > 0;
+    all.run_for(10s);
+    return !std::ranges::all_of(all[0].unknown_speech(all.now), &UnknownSpan::is_alone);
   }
 };
 
@@ -326,6 +327,18 @@ TEST_F(PeopleOfAClientWhoSpeak, OrIfItIsStopped) {
 TEST_F(PeopleOfAClientWhoSpeak, OrIfTheirClientGoes) {
   guests->disconnect(all.now);
   EXPECT_TRUE(is_in_doubt());
+}
+
+TEST_F(PeopleOfAClientWhoSpeak, AreUnknownFromTheirLastTallyUntilTheNext) {
+  const Instant last = all.now;
+  ASSERT_TRUE(guests->tally_speech(all.now, {1}));
+  run_for(6s);
+  const std::vector<UnknownSpan> spans = all[0].unknown_speech(all.now);
+  ASSERT_EQ(spans.size(), 1U);
+  EXPECT_NEAR(to_ms(spans[0].from - last), 0, 50);
+  ASSERT_TRUE(guests->tally_speech(all.now, {1}));
+  run_for(1500ms);
+  EXPECT_TRUE(all[0].unknown_speech(all.now).empty());
 }
 
 TEST_F(PeopleOfAClientWhoSpeak, ButNotIfTheyHaveHungUpOrMutedBefore) {

@@ -4,7 +4,7 @@
 
 #include "daemon/process.h"
 #include "media/loopback.h"
-#include "media/opus.h"
+#include "media/rtp.h"
 #include "sound/opus_codec.h"
 #include "sound/tones.h"
 
@@ -80,9 +80,16 @@ class ARecorderAmongThree : public testing::Test {
  protected:
   void SetUp() override {
     ASSERT_TRUE(eventually([&] { return host.status().links == 2; }));
+    ASSERT_NO_FATAL_FAILURE(prepare());
     recorder.emplace(
         fmt::format("tidemesh record {} --height 360 --state {}", folder / "a.mp4", host.state()));
     ASSERT_TRUE(eventually([&] { return !recorder->out().empty(); })) << recorder->err();
+  }
+  virtual void prepare() {}
+  bool has_played_speech() const {
+    return std::ranges::any_of(host.status().streams, [](const StreamStatus& each) {
+      return each.track == Track::speech && each.frames_played > 50;
+    });
   }
   bool comes_to_say(const char* words) {
     return eventually([&] { return recorder->err().find(words) != std::string::npos; });
@@ -104,7 +111,7 @@ TEST_F(ARecorderAmongThree, NamesAListenerWhoHasCrashedAndIsWhole) {
   ASSERT_TRUE(comes_to_say("lost touch"));
   EXPECT_EQ(stop_recording(), 0) << recorder->err();
   EXPECT_EQ(std::ranges::count(recorder->err(), '\n'), 1) << recorder->err();
-  EXPECT_THAT(recorder->out(), testing::EndsWith("with no microphone on: Bo.\n"));
+  EXPECT_THAT(recorder->out(), testing::ContainsRegex("with no microphone on: Bo at 0:[0-9]+-0:[0-9]+"));
 }
 
 TEST_F(ARecorderAmongThree, IsNotWholeIfSomebodyCrashesWithAMicrophoneOn) {
@@ -116,97 +123,97 @@ TEST_F(ARecorderAmongThree, IsNotWholeIfSomebodyCrashesWithAMicrophoneOn) {
   EXPECT_NE(stop_recording(), 0) << recorder->err();
 }
 
-// The call may go on among those, and somebody may come to it, speak and go.
-TEST_F(ARecorderAmongThree, IsNotSureIfAMajorityOfTheKeepersHasBeenOutOfTouch) {
+// Nobody can tell them from two who talk on beyond a cut.
+TEST_F(ARecorderAmongThree, IsNotSureOfTwoListenersWhoFallSilentTogether) {
+  const RunningNode cy{"tidemesh join --name Cy " + host.invitation() + kLocal, folder / "cy"};
+  ASSERT_TRUE(eventually([&] { return host.status().links == 3; }));
+  for (const RunningNode* each : {&bo, &cy}) each->signal(SIGKILL);
+  EXPECT_EQ(stop_recording(), 3) << recorder->err();
+  EXPECT_THAT(recorder->err(), testing::ContainsRegex("at 0:[0-9:-]+: some of what Bo sends .* is unknown"));
+}
+
+TEST_F(ARecorderAmongThree, IsSureOfThemOnceTheyAreBackAndHaveSaidNothing) {
   const RunningNode cy{"tidemesh join " + host.invitation() + kLocal, folder / "cy"};
-  const RunningNode di{"tidemesh join " + host.invitation() + kLocal, folder / "di"};
-  const std::string show = "tidemesh chair show --json --state " + host.state();
-  ASSERT_TRUE(eventually([&] { return nlohmann::json::parse(run(show).out)["keepers"].size() == 5; }));
-  const RunningNode ed{"tidemesh join " + host.invitation() + kLocal, folder / "ed"};
-  ASSERT_TRUE(eventually([&] { return host.status().links == 5; }));
-  for (const RunningNode* each : {&bo, &cy, &di}) each->signal(SIGSTOP);
-  EXPECT_TRUE(comes_to_say("lost touch"));
-  for (const RunningNode* each : {&bo, &cy, &di}) each->signal(SIGCONT);
-  ASSERT_TRUE(eventually([&] { return host.status().out_of_touch == 0; }));
-  std::this_thread::sleep_for(2s);
+  ASSERT_TRUE(eventually([&] { return host.status().links == 3; }));
+  for (const RunningNode* each : {&bo, &cy}) each->signal(SIGSTOP);
+  EXPECT_TRUE(comes_to_say("is unknown")) << recorder->err();
+  for (const RunningNode* each : {&bo, &cy}) each->signal(SIGCONT);
+  ASSERT_TRUE(eventually([&] { return host.status().out_of_touch == 0 && host.status().links == 3; }));
+  EXPECT_EQ(stop_recording(), 0) << recorder->err();
+}
+
+TEST_F(ARecorderAmongThree, MarksAPageThatIsFrozenWithItsMicrophoneOn) {
+  Client page = bo.connect();
+  page.send(api::SetMicrophone{true});
+  page.send(Playback{});
+  EXPECT_TRUE(comes_to_say("some of what Bo sends is not being recorded")) << recorder->err();
+  EXPECT_EQ(stop_recording(), 3);
+}
+
+TEST_F(ARecorderAmongThree, MarksAPageThatFreezesAtTheEndBeforeItHasSentAnything) {
+  Client page = bo.connect();
+  page.send(api::Tally{});
+  page.send(api::SetMicrophone{true});
+  ASSERT_TRUE(page.ask<api::ClockReading>(api::GetClock{}, kPatience));
   EXPECT_EQ(stop_recording(), 3) << recorder->err();
 }
 
-TEST_F(ARecorderAmongThree, FailsIfAPageFreezesWithItsMicrophoneOn) {
+TEST_F(ARecorderAmongThree, FailsIfAPageWakesOnlyAfterTheEndAndTellsOfAGap) {
   Client page = bo.connect();
+  page.send(api::Tally{});
   page.send(api::SetMicrophone{true});
-  page.send(Playback{});
-  EXPECT_TRUE(comes_to_say("some of what Bo sends is not being recorded: their speech")) << recorder->err();
-  EXPECT_EQ(stop_recording(), 1);
-}
-
-TEST_F(ARecorderAmongThree, AlsoIfThatShowsOnlyAfterTheEnd) {
-  Client page = bo.connect();
-  page.send(api::SetMicrophone{true});
-  for (int frame = 0; frame < 75; ++frame) {
-    page.send(api::Publish{
-        .track = Track::speech, .info = {.key = true, .codec = Codec::opus}, .data = media::kOpusSilence});
-    std::this_thread::sleep_for(20ms);
-  }
-  page.send(Playback{});
-  std::this_thread::sleep_for(1200ms);
-  EXPECT_EQ(stop_recording(), 1) << recorder->err();
+  ASSERT_TRUE(comes_to_say("is unknown")) << recorder->err();
+  recorder->signal(SIGINT);
+  page.send(api::GuestGap{.frames = 100});
+  page.send(api::SetMicrophone{false});
+  EXPECT_EQ(recorder->wait(), 1) << recorder->err();
   EXPECT_THAT(recorder->err(), testing::HasSubstr("their speech did not reach"));
-}
-
-TEST_F(ARecorderAmongThree, DISABLED_AndIfItHadSentNothingYet) {
-  Client page = bo.connect();
-  page.send(api::SetMicrophone{true});
-  page.send(Playback{});
-  std::this_thread::sleep_for(1200ms);
-  EXPECT_EQ(stop_recording(), 1) << recorder->err();
 }
 
 uint16_t free_port() {
   uint16_t port = 0;
   do port = static_cast<uint16_t>(20'000 + std::random_device{}() % 10'000);
-  while (!media::LoopbackSocket::listening_on(port));
+  while (!media::LoopbackSocket::listening_on(port) || !media::LoopbackSocket::listening_on(port + 1));
   return port;
 }
 
 class ARecorderOfAFeed : public ARecorderAmongThree {
  protected:
-  void SetUp() override {
-    ARecorderAmongThree::SetUp();
+  void prepare() override {
     const uint16_t port = free_port();
     feed.emplace(fmt::format("exec tidemesh publish --opus {} --state {}", port, bo.state()));
     ASSERT_TRUE(eventually([&] { return !host.status().streams.empty(); })) << feed->err();
-    std::this_thread::sleep_for(1s);  // the recorder's node subscribes meanwhile
-    sender.emplace(fmt::format(
-        "exec ffmpeg -nostdin -re -f lavfi -i sine=500:48000 -c:a libopus -f rtp rtp://127.0.0.1:{}", port));
-    ASSERT_TRUE(eventually([&] { return host.status().streams.at(0).frames_played > 50; })) << sender->err();
+    sender.emplace(
+        fmt::format("exec ffmpeg -nostdin -re -f lavfi -i sine=500:48000 -c:a libopus -rtpflags send_bye -f "
+                    "rtp rtp://127.0.0.1:{}",
+                    port));
+    ASSERT_TRUE(eventually([&] { return has_played_speech(); })) << sender->err();
   }
 
   std::optional<Process> feed;
   std::optional<Process> sender;
 };
 
-TEST_F(ARecorderOfAFeed, FailsIfTheProgramBehindItHangsForGood) {
+TEST_F(ARecorderOfAFeed, MarksItIfTheProgramBehindItHangs) {
   sender->signal(SIGSTOP);
-  EXPECT_TRUE(comes_to_say("some of what Bo sends is not being recorded: their speech")) << recorder->err();
-  EXPECT_EQ(stop_recording(), 1);
+  EXPECT_TRUE(comes_to_say("some of what Bo sends is not being recorded")) << recorder->err();
+  EXPECT_EQ(stop_recording(), 3);
 }
 
-TEST_F(ARecorderOfAFeed, ButNotIfThatEnds) {
+TEST_F(ARecorderOfAFeed, MarksItIfThatCrashesThoughTheFeedIsThenStopped) {
+  sender->signal(SIGKILL);
+  ASSERT_TRUE(eventually([&] { return feed->err().find("no goodbye") != std::string::npos; }));
+  feed.reset();
+  EXPECT_EQ(stop_recording(), 3) << recorder->err();
+}
+
+TEST_F(ARecorderOfAFeed, IsWholeIfThatEndsOnALoudSound) {
   sender->signal(SIGINT);
   sender->wait();
-  std::this_thread::sleep_for(3s);
-  EXPECT_THAT(feed->err(), testing::Not(testing::HasSubstr("has sent nothing")));
-  EXPECT_LT(host.status().streams.at(0).frames_missed, 100);
+  EXPECT_EQ(stop_recording(), 0) << recorder->err();
+  EXPECT_THAT(feed->err(), testing::Not(testing::HasSubstr("no goodbye")));
 }
 
-TEST_F(ARecorderOfAFeed, DISABLED_FailsIfItCrashes) {
-  sender->signal(SIGKILL);
-  std::this_thread::sleep_for(3s);
-  EXPECT_THAT(feed->err(), testing::HasSubstr("has sent nothing"));
-}
-
-// A feed shows by 10 s of silence that it sends its pauses.
 class ARecorderOfAClip : public ARecorderAmongThree {
  protected:
   void SetUp() override {
@@ -221,9 +228,8 @@ class ARecorderOfAClip : public ARecorderAmongThree {
                        picture);
   }
   static std::string sound_output(uint16_t port) {
-    return fmt::format("-vn -c:a libopus -f rtp rtp://127.0.0.1:{} ", port);
+    return fmt::format("-vn -c:a libopus -rtpflags send_bye -f rtp rtp://127.0.0.1:{} ", port);
   }
-  bool tells_of_a_stall() { return feed->err().find("has sent nothing") != std::string::npos; }
 
   const std::string ffmpeg = "exec ffmpeg -nostdin -re -f lavfi -i ";
   const uint16_t picture = free_port();
@@ -231,63 +237,64 @@ class ARecorderOfAClip : public ARecorderAmongThree {
   std::optional<Process> feed;
 };
 
-TEST_F(ARecorderOfAClip, MissesNoSpeechWhileThePictureOutlastsTheSound) {
-  Process sender{ffmpeg + "testsrc=s=160x90:r=15 -re -f lavfi -i anullsrc=d=12 " + picture_output() +
+TEST_F(ARecorderOfAClip, KnowsAllOnceItHasEndedThoughThePictureOutlastedTheSound) {
+  Process sender{ffmpeg + "testsrc=s=160x90:r=15 -re -f lavfi -i anullsrc=d=1 " + picture_output() +
                  sound_output(sound)};
-  std::this_thread::sleep_for(17s);
-  EXPECT_FALSE(tells_of_a_stall());
-  sender.signal(SIGSTOP);
-  EXPECT_TRUE(eventually([&] { return tells_of_a_stall(); })) << sender.err();
+  ASSERT_TRUE(comes_to_say("is unknown")) << recorder->err();
+  sender.signal(SIGINT);
+  sender.wait();
+  stop_recording();  // its picture has stopped too
+  EXPECT_THAT(recorder->err(), testing::Not(testing::ContainsRegex("at [0-9:-]+: [^\n]*is unknown")));
 }
 
-TEST_F(ARecorderOfAClip, DISABLED_NorOnceItHasEndedBehindAForwarder) {
+TEST_F(ARecorderOfAClip, MarksItIfAProgramThatSendsOnlyItsSoundHangsInAPause) {
+  const Process camera{ffmpeg + "testsrc=s=160x90:r=15 " + picture_output()};
+  Process microphone{ffmpeg + "anullsrc " + sound_output(sound)};
+  ASSERT_TRUE(eventually([&] { return has_played_speech(); }));
+  microphone.signal(SIGSTOP);
+  ASSERT_TRUE(eventually([&] { return feed->err().find("no goodbye") != std::string::npos; }));
+  EXPECT_NE(stop_recording(), 0);
+  EXPECT_THAT(recorder->err(), testing::ContainsRegex("at [0-9:-]+: [^\n]*is unknown"));
+}
+
+// The forwarder outlives it, and passes its goodbye on with the sound.
+TEST_F(ARecorderAmongThree, KnowsThatAClipHasEndedBehindAForwarder) {
+  const uint16_t sound = free_port();
+  const Process feed{fmt::format("exec tidemesh publish --opus {} --state {}", sound, bo.state())};
+  ASSERT_TRUE(eventually([&] { return !host.status().streams.empty(); })) << feed.err();
   const uint16_t port = free_port();
   media::LoopbackSocket in = media::LoopbackSocket::listening_on(port).value();
   media::LoopbackSocket out = media::LoopbackSocket::sending_to(sound).value();
-  const Process sender{ffmpeg + "sine=500:48000:d=2 " + sound_output(port)};
+  Process sender{fmt::format(
+      "exec ffmpeg -nostdin -re -f lavfi -i sine=500:48000:d=2 -c:a libopus -rtpflags send_bye -f rtp "
+      "rtp://127.0.0.1:{0}?rtcpport={0}",
+      port)};
   Bytes buffer(2000);
-  for (int step = 0; step < 1400; ++step, std::this_thread::sleep_for(5ms)) {
-    if (const std::optional<ByteView> packet = in.receive(buffer)) out.send(*packet);
-  }
-  EXPECT_FALSE(tells_of_a_stall());
+  bool has_ended = false;
+  ASSERT_TRUE(eventually([&] {
+    while (const std::optional<ByteView> packet = in.receive(buffer)) {
+      out.send(*packet);
+      has_ended |= !media::goodbyes_in(*packet).empty();
+    }
+    return has_ended;
+  })) << sender.err();
+  sender.wait();
+  stop_recording();  // this forwarder is jerky, which can cost some sound
+  EXPECT_THAT(recorder->err(), testing::Not(testing::HasSubstr("is unknown")));
 }
 
-TEST_F(ARecorderOfAClip, DISABLED_ButDoesIfAProgramThatSendsOnlyItsSoundHangs) {
-  const Process camera{ffmpeg + "testsrc=s=160x90:r=15 " + picture_output()};
-  Process microphone{ffmpeg + "anullsrc " + sound_output(sound)};
-  std::this_thread::sleep_for(13s);
-  microphone.signal(SIGSTOP);
-  std::this_thread::sleep_for(4s);
-  EXPECT_TRUE(tells_of_a_stall());
-}
-
-TEST_F(ARecorderAmongThree, OrIfAFeedsProgramIsPausedButNotIfItsFeedIsQuiet) {
+TEST_F(ARecorderAmongThree, MarksAFeedThatIsPausedButNotOneThatIsQuiet) {
   const uint16_t port = free_port();
   const Process feed{fmt::format("exec tidemesh publish --opus {} --state {}", port, bo.state())};
   ASSERT_TRUE(eventually([&] { return bo.status().others_microphone; })) << feed.err();
-  std::this_thread::sleep_for(4s);
+  std::this_thread::sleep_for(7s);  // a tally is overdue after 5
   EXPECT_EQ(recorder->err(), "");
   feed.signal(SIGSTOP);
-  EXPECT_TRUE(comes_to_say("some of what Bo sends is not being recorded: their speech")) << recorder->err();
-  EXPECT_EQ(stop_recording(), 1);
+  EXPECT_TRUE(comes_to_say("is unknown")) << recorder->err();
+  EXPECT_EQ(stop_recording(), 3) << recorder->err();
 }
 
-TEST_F(ARecorderAmongThree, FailsIfAPageFreezesForASecondInMidSpeech) {
-  Client page = bo.connect();
-  page.send(Playback{});
-  page.send(api::SetMicrophone{true});
-  std::this_thread::sleep_for(1s);  // the recorder's node subscribes meanwhile
-  sound::Tone tone{500, 0.3f, sound::kFullRate};
-  sound::Encoder encoder{sound::Encoder::Settings{}};
-  for (int packet = 0; packet < 100; ++packet, std::this_thread::sleep_for(packet == 50 ? 1s : 20ms)) {
-    const Bytes speech = encoder.encode(tone.next(960));
-    page.send(api::Publish{Track::speech, {.key = true, .codec = Codec::opus}, page.now(), speech});
-  }
-  page.send(api::SetMicrophone{false});
-  EXPECT_EQ(stop_recording(), 1) << recorder->err();
-}
-
-TEST_F(ARecorderAmongThree, ButNotIfItIsMutedInMidWordOrPausesAfterSomeQuiet) {
+TEST_F(ARecorderAmongThree, IsWholeIfAPageIsMutedInMidWordOrPauses) {
   Client page = bo.connect();
   page.send(Playback{});
   page.send(api::SetMicrophone{true});
@@ -313,7 +320,7 @@ TEST_F(ARecorderAmongThree, ButNotIfItIsMutedInMidWordOrPausesAfterSomeQuiet) {
   EXPECT_EQ(stop_recording(), 0) << recorder->err();
 }
 
-TEST_F(ARecorderAmongThree, ButNotIfItsUserOrAFeedOnlySaysNothing) {
+TEST_F(ARecorderAmongThree, IsWholeIfAPagesUserOrAFeedOnlySaysNothing) {
   Client page = bo.connect();
   page.send(api::SetMicrophone{true});
   page.send(Playback{});

@@ -33,7 +33,7 @@ MAKE_CLIP = f"""ffmpeg -f lavfi -i testsrc2=size=320x180:rate=30 -f lavfi -i ano
 INTO_FILES = [
     (r"^tidemesh publish .*&\n|-re ", ""),
     (r"-f ivf - \| tidemesh.*|-f rtp \S+5004", "video.mkv"),
-    (r"-f rtp \S+5006", "speech.mkv"),
+    (r"(-rtpflags \S+ )?-f rtp \S+5006", "speech.mkv"),
     (r"videotestsrc is-live=true", f"videotestsrc num-buffers={30 * CLIP_S}"),
     (r"audiotestsrc is-live=true", f"audiotestsrc num-buffers={50 * CLIP_S}"),
     (r"rtpvp8pay .*5004", "matroskamux ! filesink location=video.mkv"),

@@ -42,10 +42,18 @@ TEST_F(Guests, SeeMembersAndEachOtherAtOneHostOrTwo) {
   EXPECT_EQ(chair().members().size(), nodes.size() + guests.size());
 }
 
-// The recorder warns when this count rises.
-TEST_F(Guests, OneWhoFallsSilentWithItsMicrophoneOnCountsAsALostLink) {
-  const Guest &speaker = add(1, true), &listener = add(1);
-  Guest &leaver = add(1, true), &mover = add(1, true);
+TEST_F(Guests, OneWhoFallsSilentWithItsMicrophoneOnIsUnknownToARecorder) {
+  chair().keep_speech(now, true);
+  nodes[1]->keep_speech(now, true);
+  const auto unknown = [&] {
+    const Instant end = now;
+    run_for(500ms);
+    for (Guest& each : guests) each.send(now, guest::Ping{});
+    run_for(2500ms);
+    return chair().unknown_speech(now, end);
+  };
+  const Guest& listener = add(1);
+  Guest &speaker = add(1, true), &leaver = add(1, true), &mover = add(1, true);
   run_for(2s);
   const guest::GuestId first_line = mover.id;
   leaver.send(now, guest::Depart{});
@@ -53,12 +61,14 @@ TEST_F(Guests, OneWhoFallsSilentWithItsMicrophoneOnCountsAsALostLink) {
   run_for(1500ms);
   for (const guest::GuestId id : {listener.id, leaver.id, first_line}) nodes[1]->guests().disconnect(now, id);
   run_for(2s);
-  EXPECT_EQ(chair().status(now).links_lost, 0u);
+  EXPECT_EQ(unknown().size(), 0u);
 
   nodes[1]->guests().disconnect(now, speaker.id);
   run_for(2s);
-  EXPECT_EQ(chair().status(now).links_lost, 1u);
-  EXPECT_EQ(nodes[1]->status(now).links_lost, 1u);
+  const std::vector<UnknownSpan> spans = unknown();
+  ASSERT_EQ(spans.size(), 1u);
+  EXPECT_FALSE(spans[0].is_alone || spans[0].is_awaited);
+  EXPECT_EQ(nodes[1]->unknown_speech(now).size(), 1u);
 }
 
 TEST_F(Guests, LastWordsThatAShortCutHasCostAreReportedThoughTheSpeakerLeavesWithinIt) {

@@ -1,6 +1,5 @@
 #include <gmock/gmock.h>
 
-#include "base/algorithms.h"
 #include "node/gathering.h"
 
 // What a recorder goes by, to tell that it may have missed speech.
@@ -50,41 +49,6 @@ TEST(LostTouch, SoDoesAPauseOfTheNodeItself) {
     EXPECT_GT(status_of(call, 2).links_lost, 0u) << to_ms(length);
   }
 }
-
-TEST(LostTouch, SoDoesASpeakerWhoCrashesAndIsBackAtOnce) {
-  for (const auto& [speaks, crashes] : {std::pair{true, true}, {true, false}, {false, true}}) {
-    Gathering call{4};
-    call[1].set_microphone(call.now, speaks);
-    call.run_for(2s);
-    if (!crashes) call[1].leave(call.now);
-    while (!crashes && !call[1].has_left()) call.run_for(10ms);
-    call.start(1);
-    call.run_for(5s);
-    for (const size_t other : {0, 2, 3})
-      EXPECT_EQ(status_of(call, other).links_lost > 0, speaks && crashes) << speaks << crashes << other;
-  }
-}
-
-// A recorder listens on for 2 s after its end, and no member is suspected so soon.
-void expect_a_sign_everywhere(bool microphone) {
-  constexpr size_t kSpeaker = 1;  // the first is everybody's door
-  Gathering call{40};
-  call[kSpeaker].set_microphone(call.now, microphone);
-  call.run_for(20s);
-  if (microphone) speak(call, 1s, kSpeaker);
-  call.machines[kSpeaker].side = 1;
-  call[kSpeaker].set_microphone(call.now, true);
-  speak(call, 2s, kSpeaker);
-  for (size_t i = kSpeaker + 1; i < call.machines.size(); ++i) {
-    const Status status = status_of(call, i);
-    const bool fails = contains(status.streams, StreamState::unreachable, &StreamStatus::state);
-    EXPECT_TRUE(fails || status.links_lost > 0) << i;
-  }
-}
-
-TEST(LostTouch, ASpeakerWhoFallsSilentShowsWithinTwoSecondsAlsoWithNoLink) { expect_a_sign_everywhere(true); }
-
-TEST(LostTouch, DISABLED_SoDoesOneWhoUnmutesBeyondACut) { expect_a_sign_everywhere(false); }
 
 // There are more of them than a node keeps links to, so some links are closed.
 TEST(LostTouch, NothingShowsWhenPeopleComeSpeakAndGoOrAreRemoved) {

@@ -143,17 +143,20 @@ test("a humming room sends nothing, and a voice in it is carried through the gap
   assert.ok(!open.slice(1000, 1200).includes(false));
 });
 
-test("a hole in a microphone's sound is lost speech if words are next to it, and only then", () => {
-  const lostWith = (holeMs: number, isSpeech: (piece: number) => boolean): number => {
-    const holes = new Holes();
-    const lost = range(200).map((i) => holes.hear(9000 + i * 10 + (i < 100 ? 0 : holeMs - 10), isSpeech(i)));
+test("a frozen page counts the speech that waited, wherever it lay, and any time with no sound at all", () => {
+  // It is frozen from piece 100 for `frozenMs`, and the pieces that are not `kept` never come.
+  const lostWith = (frozenMs: number, isSpeech: (piece: number) => boolean, kept = true): number => {
+    const holes = new Holes(true);
+    const wakesAt = 1000 + frozenMs;
+    const lost = range(400)
+      .filter((i) => kept || i < 100 || i * 10 >= wakesAt)
+      .map((i) => holes.hear(i * 10, i < 100 ? i * 10 : Math.max(i * 10, wakesAt), isSpeech(i)) ?? 0);
     return lost.reduce((sum, each) => sum + each);
   };
-  const all = [(i: number) => i < 100, (i: number) => i > 130, () => true, (i: number) => i < 90 || i > 150];
-  assert.deepEqual(
-    all.flatMap((isSpeech) => [lostWith(1000, isSpeech), lostWith(400, isSpeech)]),
-    [1000, 0, 1000, 0, 1000, 0, 0, 0],
-  );
+  const [always, never, midway] = [() => true, () => false, (i: number) => i >= 150 && i < 190];
+  assert.deepEqual([lostWith(1000, always), lostWith(300, always), lostWith(1900, never)], [900, 0, 0]);
+  assert.equal(lostWith(1900, midway), 400);
+  assert.deepEqual([lostWith(1000, never, false), lostWith(400, never, false)], [1010, 0]);
 });
 
 test("capture times stay evenly spaced when the page is busy", () => {

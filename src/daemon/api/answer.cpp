@@ -81,12 +81,8 @@ std::optional<size_t> ActionReply::Write::copies(Instant now, meeting::Meeting& 
   if (orders) return meeting.order_custody().copies(*orders);
   if (!entry) return meeting::Custody::kCopies;
   if (const std::optional<size_t> copies = meeting.history().copies(*entry)) {
-    const size_t others = meeting.roster().other_nodes();
-    // A newcomer with a slow disk takes some seconds to become a keeper.
-    return *copies >= std::min(meeting::Custody::kCopies, others) ||
-                   now >= since + meeting::Verdict::kLongestWait
-               ? copies
-               : std::nullopt;
+    return meeting.has_all_copies(*copies) || now >= since + meeting::Verdict::kLongestWait ? copies
+                                                                                            : std::nullopt;
   }
   const bool may_be_saved = meeting.history().keeping().quorum().state == meeting::Quorum::State::here &&
                             now < since + meeting::Verdict::kLongestWait;

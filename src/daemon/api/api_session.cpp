@@ -51,15 +51,18 @@ ApiSession::ApiSession(Hub& hub, std::function<void()> on_output)
 
 ApiSession::~ApiSession() {
   guests_->disconnect(hub_.host().now());
+  if (keeps_speech_) hub_.node().keep_speech(hub_.host().now(), false);
   hub_.remove(*this);
 }
 
 void ApiSession::feed(ByteView bytes) {
   if (ended_) return;
-  heard_until_ = hub_.host().now();
   input_.append(bytes);
   while (const std::optional<ByteView> message = ended_ ? std::nullopt : input_.next())
     handle_message(*message);
+  // A player that sends no tallies shows by any request that it is not frozen.
+  if (!tallies_ && playback_due_ != kNever && hub_.publishes(*this, Track::speech))
+    hub_.node().tally_speech(hub_.host().now());
   if (input_.broken())
     end(api::RequestType::unreadable, "a message's length is out of range; see docs/api.md");
   hub_.host().on_request();
@@ -108,11 +111,11 @@ Result<> ApiSession::handle(const api::SetCamera& request) {
 }
 
 Result<> ApiSession::handle(const api::SetMicrophone& request) {
-  if (request.on != hub_.publishes(*this, Track::speech)) {
-    release_all_frames();
-    broken_speech_.end_sentence();
-  }
-  return hub_.set_microphone(*this, request.on);
+  if (request.on != hub_.publishes(*this, Track::speech)) release_all_frames();
+  const bool begins = request.on && !hub_.publishes(*this, Track::speech);
+  return hub_.set_microphone(*this, request.on).map([&] {
+    if (begins && tallies_) hub_.node().tally_speech(hub_.host().now());
+  });
 }
 
 Result<> ApiSession::handle(const api::Publish& request) {
@@ -157,7 +160,6 @@ Result<> ApiSession::publish(const api::Publish& request, Instant arrived) {
   const Instant handed_at = std::clamp(claimed, arrived - 1h, arrived);
   if (request.track == Track::speech && meter_)
     hub_.node().set_speech_level(now, meter_->measure(request.data));
-  notice_broken_speech(request, handed_at);
   return hub_.node()
       .publish(now, handed_at, request.track, request.info, request.data)
       .and_then([&](FrameNumber number) {
@@ -187,7 +189,6 @@ Result<> ApiSession::handle(const api::SetThumbnail& request) {
 
 Result<> ApiSession::handle(const api::SetSpeechLevel& request) {
   if (!hub_.publishes(*this, Track::speech)) return fail("turn the microphone on before giving its level");
-  if (meter_) broken_speech_.allow_for_a_gate();
   meter_.reset();
   hub_.node().set_speech_level(hub_.host().now(), request.level);
   return {};
@@ -462,7 +463,7 @@ bool ApiSession::stalled() const { return output_.size() >= kStalledBytes; }
 
 void ApiSession::flush() {
   notice_frozen_player();
-  notice_frozen_speaker();
+  if (owed_unknown_ && !stalled() && owed_misses_.empty()) reply(*std::exchange(owed_unknown_, std::nullopt));
   release_frames();
   give_answers();
   give_invitations();

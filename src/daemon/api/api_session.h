@@ -10,7 +10,6 @@
 #include "daemon/api/held_frames.h"
 #include "session/file_session.h"
 #include "session/meeting_follower.h"
-#include "sound/broken_speech.h"
 #include "sound/speech_meter.h"
 
 namespace tidemesh {
@@ -88,6 +87,8 @@ class ApiSession {
   Result<> handle(api::GetOwnLink);
   Result<> handle(api::FollowRemovals);
   Result<> handle(const api::GuestGap& request);
+  Result<> handle(const api::Tally& request);
+  Result<> handle(const api::GetUnknownSpeech& request);
   Result<> handle(const api::LoseGuest& request);
   Result<> handle(const api::SpeakTo& request);
   Result<> handle(const api::GuestSpeakTo& request);
@@ -105,9 +106,7 @@ class ApiSession {
   void give_answers();
   void give_invitations();
   void notice_frozen_player();
-  void notice_frozen_speaker();
   void skip_own_speech(uint32_t frames);
-  void notice_broken_speech(const api::Publish& frame, Instant handed_at);
   void go_on_with_files();
   void pass_on(const PlayFrame& frame);
   void pass_on(const MissedFrames& missed);
@@ -128,10 +127,11 @@ class ApiSession {
   Rate thumbnail_;
   std::optional<AudienceId> believed_;  // a client that has not said follows its node
   Instant playback_due_ = kNever;       // once the client has said how well it plays
-  Instant heard_until_ = kLongAgo;      // later speech is neither here nor counted as missed
-  Instant flushed_at_ = kLongAgo;
+  bool tallies_ = false;
+  bool keeps_speech_ = false;
+  // It goes after the news of all frames that it takes for missed.
+  std::optional<api::UnknownSpeech> owed_unknown_;
   std::optional<sound::SpeechMeter> meter_{std::in_place};  // until the client gives a level itself
-  sound::BrokenSpeech broken_speech_;
   std::optional<Browsing> browsing_;
   Outline outline_;
   std::optional<MeetingFollower> follower_;

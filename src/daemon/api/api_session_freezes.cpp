@@ -10,8 +10,6 @@ namespace {
 // A page that is well speaks every 2 s.
 constexpr Duration kPlayerSpeaksWithin = 5s;
 constexpr Duration kFrozenPlayerIsNotedEvery = 500ms;
-// It asks for the clock twice a second, or at least once while it is hidden and its microphone is on.
-constexpr Duration kSpeakerFreezesAfter = 2s;
 constexpr Duration kSpeechFrame = 20ms;
 constexpr uint32_t kMostFramesSkipped = 1h / kSpeechFrame;
 constexpr uint16_t kAllFramesOfAReading = 1000;
@@ -33,20 +31,8 @@ void ApiSession::notice_frozen_player() {
     hub_.node().overseer().note_playback({.dropped = kAllFramesOfAReading, .lag_ms = 1000});
 }
 
-// Silence sends nothing, so nobody else could tell a page that is frozen from a user who says nothing.
-void ApiSession::notice_frozen_speaker() {
-  const Instant now = hub_.host().now();
-  // If it is this node that has not run, what the page has sent is yet to be read.
-  if (now > std::exchange(flushed_at_, now) + kSpeakerFreezesAfter) heard_until_ = now;
-  if (playback_due_ == kNever || !hub_.publishes(*this, Track::speech) ||
-      now < heard_until_ + kSpeakerFreezesAfter)
-    return;
-  skip_own_speech(static_cast<uint32_t>((now - std::exchange(heard_until_, now)) / kSpeechFrame));
-}
-
 void ApiSession::skip_own_speech(uint32_t frames) {
   const Instant now = hub_.host().now();
-  broken_speech_.end_sentence();
   if (!hub_.check_caught_up()) return;
   const api::Publish silence{
       .track = Track::speech, .info = {.key = true, .codec = Codec::opus}, .data = media::kOpusSilence};
@@ -59,11 +45,29 @@ void ApiSession::skip_own_speech(uint32_t frames) {
   hub_.host().on_request();
 }
 
-// That shows a shorter freeze too, and one of the program behind a feed.
-void ApiSession::notice_broken_speech(const api::Publish& frame, Instant handed_at) {
-  if (playback_due_ == kNever || frame.track != Track::speech || frame.info.codec != Codec::opus) return;
-  if (const uint32_t lost = broken_speech_.count_lost(handed_at - frame.info.capture_lead, frame.data))
-    hub_.node().skip_speech(lost);
+Result<> ApiSession::handle(const api::Tally& request) {
+  const Instant now = hub_.host().now();
+  if (guests_->is_a_bridge()) return guests_->tally_speech(now, request);
+  tallies_ = true;
+  // Frames that are held have no numbers yet, and so are not counted.
+  if (hub_.publishes(*this, Track::speech) && (held_.empty() || !request.is_whole))
+    hub_.node().tally_speech(now, request.is_whole);
+  return {};
+}
+
+Result<> ApiSession::handle(const api::GetUnknownSpeech& request) {
+  const Instant now = hub_.host().now();
+  if (!std::exchange(keeps_speech_, true)) hub_.node().keep_speech(now, true);
+  const std::optional<Instant> end =
+      request.end ? std::optional{std::min(hub_.api_clock().to_host(*request.end), now)} : std::nullopt;
+  owed_unknown_ = {request.end, hub_.node().unknown_speech(now, end)};
+  for (UnknownSpan& span : owed_unknown_->spans) {
+    span.from = hub_.api_clock().to_api(span.from);
+    span.to = hub_.api_clock().to_api(span.to);
+  }
+  // Somebody who is kept out learns nothing of who is in.
+  if (!hub_.check_may_read()) owed_unknown_->spans.clear();
+  return {};
 }
 
 }  // namespace tidemesh

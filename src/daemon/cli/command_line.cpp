@@ -19,7 +19,6 @@
 #include "daemon/cli/verdicts.h"
 #include "daemon/daemon.h"
 #include "platform/output.h"
-#include "sound/speech_meter.h"
 #include "wire/pasted_invitation.h"
 
 namespace tidemesh {
@@ -30,14 +29,6 @@ constexpr const char* kInvitationVariable = "TIDEMESH_INVITATION";
 CLI::Option* add_path(CLI::App& command, const char* flag, std::filesystem::path& path,
                       const std::string& help) {
   return command.add_option(flag, path, help)->option_text("PATH");
-}
-
-Result<> publish_feed(const std::filesystem::path& socket, const media::PublishOptions& options) {
-  sound::Decoder decoder{16'000};
-  return media::run_publish(socket, options, [&](ByteView packet) -> double {
-    const std::span<const float> samples = decoder.decode(packet);
-    return samples.empty() ? kSilentLevel : sound::level_of(samples);
-  });
 }
 
 // The last first, as CLI11 wants them. It would take `[a,b]` in a message for a list, and `++` for its end.
@@ -96,7 +87,7 @@ class CommandLine {
         {options_.state, options_.socket});
     add_publish_flags(
         add_command("publish", "Send a stream, or a feed from ffmpeg or GStreamer, into the meeting",
-                    [this] { return publish_feed(options_.socket, publish_); }),
+                    [this] { return media::run_publish(options_.socket, publish_); }),
         publish_);
     add_watch_flags(add_command("watch", "Pass a member's camera and speech to ffmpeg or GStreamer",
                                 [this] { return media::run_watch(options_.socket, watch_); }),

@@ -1,20 +1,32 @@
 // Times of capture are only estimates.
 const SHORTEST_HOLE_MS = 500;
-// As long as a gap between two words.
-const NEAR_MS = 400;
+// As a recorder reckons: a word is lost with so much.
+const SHORTEST_LOSS_MS = 300;
+// Sound that is older than this is no use to a listener.
+const STALE_MS = 100;
+// All that has waited through a freeze is read within this.
+const BACKLOG_MS = 500;
 
-/** Finds the times in which a microphone gave no sound at all, just after speech or just before it. */
+/** Counts the speech that a microphone gave and that is not sent, and the times in which it gave nothing. */
 export class Holes {
-  private last = { at: Infinity, isSpeech: false };
-  private hole = { ms: 0, endedAt: -Infinity };
+  private last = { at: Infinity, now: Infinity };
+  private wokeAt = -Infinity;
+  private lostMs = 0;
 
-  /** Takes each piece of sound, and returns how many ms of speech it shows to be lost. */
-  hear(at: number, isSpeech: boolean): number {
+  /** A worklet's sound is sent however late it is, since its times stand still while it is suspended. */
+  constructor(private readonly dropsStale: boolean) {}
+
+  /** Takes each piece of sound. Returns how many ms are lost, or null if it has waited through a freeze. */
+  hear(at: number, now: number, isSpeech: boolean): number | null {
     const before = this.last;
-    this.last = { at, isSpeech };
-    if (at - before.at >= SHORTEST_HOLE_MS) this.hole = { ms: at - before.at, endedAt: at };
-    if (!(isSpeech || before.isSpeech) || at > this.hole.endedAt + NEAR_MS) return 0;
-    this.hole.endedAt = -Infinity;
-    return this.hole.ms;
+    this.last = { at, now };
+    if (now - before.now > STALE_MS) this.wokeAt = now;
+    const isStale = this.dropsStale && now - at > STALE_MS && now < this.wokeAt + BACKLOG_MS;
+    const stepMs = at - before.at;
+    if (stepMs >= SHORTEST_HOLE_MS || (isStale && isSpeech)) this.lostMs += Math.max(stepMs, 0);
+    if (isStale) return null;
+    const lostMs = this.lostMs;
+    this.lostMs = 0;
+    return lostMs >= SHORTEST_LOSS_MS ? lostMs : 0;
   }
 }

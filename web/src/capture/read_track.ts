@@ -4,6 +4,8 @@ import { Upright } from "./upright";
 export const canCapture = (): boolean => "VideoEncoder" in window && "AudioEncoder" in window;
 
 const WINDOW_MS = 5000;
+// Some 10 s of it wait while the page is frozen, so that it can tell whether anything was said.
+const SOUND_BUFFER = { maxBufferSize: 1000 };
 
 /**
  * Says when a piece of media was captured, on the page's clock. A device's timestamps are evenly spaced but
@@ -46,15 +48,16 @@ async function readDirectly<Piece extends VideoFrame | AudioData>(
   track: MediaStreamTrack,
   stop: AbortSignal,
   takeOver: (piece: Piece) => void,
+  buffer: { maxBufferSize?: number } = {},
 ): Promise<void> {
-  const reader = new MediaStreamTrackProcessor<Piece>({ track }).readable.getReader();
+  const reader = new MediaStreamTrackProcessor<Piece>({ track, ...buffer }).readable.getReader();
   stop.addEventListener("abort", () => void reader.cancel());
   for (let next = await reader.read(); !next.done; next = await reader.read()) takeOver(next.value);
 }
 
 // Firefox and Safari have no MediaStreamTrackProcessor. There, pictures are copied from a video, and sound from
 // a worklet.
-const canReadDirectly = () => "MediaStreamTrackProcessor" in window;
+export const canReadDirectly = () => "MediaStreamTrackProcessor" in window;
 
 /** An iPhone plays a video in place only if it is told to. */
 export const mutedVideo = (): HTMLVideoElement =>
@@ -95,7 +98,8 @@ export async function readSound(
   take: Take<AudioData>,
 ): Promise<void> {
   const lend = lender(stop, take);
-  if (canReadDirectly()) return readDirectly<AudioData>(track, stop, (sound) => lend(() => sound));
+  if (canReadDirectly())
+    return readDirectly<AudioData>(track, stop, (sound) => lend(() => sound), SOUND_BUFFER);
   const context = new AudioContext();
   try {
     await context.audioWorklet.addModule(scriptAt("sound.js"));

@@ -3,7 +3,7 @@ import { FRAME_MS, VOICE_BITRATE } from "../field/terms";
 import type { OwnFrame } from "../node/model";
 import { Holes } from "./holes";
 import { LevelReports } from "./level_reports";
-import { bytesOf, mixDown, monoSound, readSound } from "./read_track";
+import { bytesOf, canReadDirectly, mixDown, monoSound, readSound } from "./read_track";
 import { levelOf, VoiceGate } from "./voice_gate";
 
 const BITRATE = 32_000; // 80 bytes in each 20 ms packet
@@ -24,7 +24,7 @@ export class SpeechSender {
 
   private readonly stopped = new AbortController();
   private readonly gate = new VoiceGate();
-  private readonly holes = new Holes();
+  private readonly holes = new Holes(canReadDirectly());
   private readonly reports = new LevelReports();
   private encoder: AudioEncoder | null = null;
   private sampleRate = 0;
@@ -70,7 +70,9 @@ export class SpeechSender {
     const samples = mixDown(sound);
     this.level = levelOf(samples);
     this.gate.hear(this.level, endAt);
-    this.noteListening(this.holes.hear(endAt, this.gate.isOpen(endAt)));
+    const lostMs = this.holes.hear(endAt, performance.now(), this.gate.isOpen(endAt));
+    if (lostMs === null) return;
+    this.noteListening(lostMs);
     const report = this.gate.isOpen(endAt) ? this.reports.hear(this.level, endAt) : null;
     if (report !== null) this.sendLevel(report);
 

@@ -51,8 +51,7 @@ const GOODBYE_MS = 500;
 const SPARE_GOODBYE_MS = 1000;
 const CAPTION_DATE_READINGS = 16;
 const COMPLAIN_AFTER_MS = 8000;
-// As a member's node reckons with its own page: see api_session_freezes.cpp.
-const [FROZEN_AFTER_MS, LONGEST_FREEZE_MS, SILENCE_MS] = [2000, 3_600_000, 20];
+const [LONGEST_FREEZE_MS, SILENCE_MS] = [3_600_000, 20];
 const OPUS_SILENCE = [0xf8, 0xff, 0xfe];
 
 const PROBLEMS = {
@@ -94,7 +93,6 @@ export class GuestConnection extends Connection {
   private isSpeechHeld = false;
   private isThumbnailOnly = false;
   /** When its microphone last gave sound. Infinity until the first, and null while that is off. */
-  private listenedAt: number | null = null;
   private closings: string[] | undefined;
   private atTheDoor: AtTheDoor = { waiting: [] };
   private ticketInForce: string | undefined;
@@ -188,20 +186,15 @@ export class GuestConnection extends Connection {
 
   override setMicrophone(on: boolean): void {
     if (!on) this.hosts.host?.field.noteMuted();
-    this.listenedAt = on ? (this.listenedAt ?? Infinity) : null;
     super.setMicrophone(on);
   }
 
-  /** A frozen page captures nothing, which would pass for silence. So it leaves a gap in its frames' numbers. */
+  /** What a frozen page has not sent would pass for silence. So it leaves a gap in its frames' numbers. */
   noteListening(lostMs: number): void {
-    if (this.listenedAt === null) return;
-    const now = performance.now();
-    const frozenMs = now - this.listenedAt;
-    this.listenedAt = now;
-    if ((frozenMs < FROZEN_AFTER_MS && lostMs === 0) || this.isSpeechHeld) return;
+    if (lostMs === 0 || this.isSpeechHeld) return;
     const info = { track: "speech", codec: "opus", key: true, layer: 0, refersBack: 0 } as const;
-    const silence = { ...info, capturedAt: now, data: new Uint8Array(OPUS_SILENCE) };
-    const lost = Math.round(Math.min(Math.max(frozenMs, lostMs), LONGEST_FREEZE_MS) / SILENCE_MS);
+    const silence = { ...info, capturedAt: performance.now(), data: new Uint8Array(OPUS_SILENCE) };
+    const lost = Math.round(Math.min(lostMs, LONGEST_FREEZE_MS) / SILENCE_MS);
     // A latecomer sees a gap only between two frames.
     this.publish(silence);
     const own = this.tracks.get("speech");

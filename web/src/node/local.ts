@@ -11,6 +11,7 @@ import type { Action, Attendance, Minutes, OwnFrame } from "./model";
 import { NodeProof } from "./proof";
 
 const RECONNECT_MS = 500;
+const TALLY_MS = 250;
 const POLL_MS = 500;
 // A node that leaves this many polls unanswered is frozen. Nothing more is queued for it until it answers.
 const MAX_UNANSWERED = 8;
@@ -34,6 +35,7 @@ export class LocalConnection extends Connection {
   private abandoned = false;
   private socket!: WebSocket;
   private polledAt = 0;
+  private talliedAt = 0;
   private clock = new NodeClock();
   private clockAsked: Reading[] = [];
   /** Told what their actions gave, or null if they were not done, in the order asked. */
@@ -99,9 +101,13 @@ export class LocalConnection extends Connection {
     this.send(request.publish(frame, now - frame.capturedAt, this.clock.nodeNow(now)));
   }
 
-  /** A hidden page's timers may run only once a minute, and its node would take it for frozen. */
+  /** Recorders go by these tallies. They need no timer, which a hidden page may run only once a minute. */
   override noteListening(lostMs: number): void {
     if (lostMs > 0) this.send(request.speechGap(lostMs));
+    if (performance.now() - this.talliedAt > TALLY_MS) {
+      this.talliedAt = performance.now();
+      this.send(request.tally());
+    }
     if (performance.now() - this.polledAt > 2 * POLL_MS) this.poll();
   }
 

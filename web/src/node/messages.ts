@@ -41,6 +41,7 @@ export const RequestType = {
   act: 14,
   setSpeechLevel: 19,
   gap: 36,
+  tally: 40,
 };
 
 function message(type: number, ...fields: Uint8Array[]): Uint8Array<ArrayBuffer> {
@@ -69,6 +70,7 @@ export const request = {
   setThumbnail: (kbps: number) => message(18, u32(kbps)),
   setSpeechLevel: (db: number) =>
     message(RequestType.setSpeechLevel, u8(Math.round(Math.max(0, Math.min(-db, SILENT_LEVEL))))),
+  tally: () => message(RequestType.tally, u32(0), u8(true)),
   speechGap: (ms: number) => message(RequestType.gap, u32(0), u32(Math.round(ms / 20))),
   watch: (cameras: Watched[]) =>
     message(17, u8(false), ...cameras.flatMap(({ source, small }) => [id(source), u8(small)])),

@@ -1,8 +1,8 @@
-#include "media/cadence.h"
+#include "phone/cadence.h"
 
 #include <algorithm>
 
-namespace tidemesh::media {
+namespace tidemesh::phone {
 namespace {
 
 constexpr double kWordsBelowVoice = 12;
@@ -38,4 +38,4 @@ bool Cadence::is_word(double level, Duration length) {
   return level <= voice_ + kWordsBelowVoice;
 }
 
-}  // namespace tidemesh::media
+}  // namespace tidemesh::phone

@@ -2,7 +2,7 @@
 
 #include "base/time.h"
 
-namespace tidemesh::media {
+namespace tidemesh::phone {
 
 // Tells, from the sound that went before, whether a voice that has stopped coming is pausing or is being
 // lost. Levels are in dB below full scale.
@@ -22,8 +22,6 @@ class Cadence {
   void hear(double level, Duration length);
   // It has sent nothing for so long, and nothing was lost.
   void note_pause(Duration length);
-  // It may rightly stop here.
-  void end_sentence() { since_word_ = sender_.least_hangover; }
 
   bool is_in_mid_word() const { return since_word_ < sender_.least_hangover; }
   // It has sent a long silence in full, and has never left one out.
@@ -41,7 +39,4 @@ class Cadence {
   bool has_paused_ = false;
 };
 
-// Opus itself sends 200 ms of the quiet, and the page 400. The page takes all above 32 for speech.
-inline constexpr Cadence::Sender kOpusSender{160ms, 30, 15, 26};
-
-}  // namespace tidemesh::media
+}  // namespace tidemesh::phone
