@@ -14,7 +14,8 @@ constexpr Duration kPassedOverFor = 30s;
 constexpr Duration kFilePatience = 15s;
 constexpr Duration kSpreadingWithin = 3s;
 constexpr Duration kAsksAgainWithin = 5s;
-constexpr Duration kProofEvery = 20ms;  // each takes a key exchange
+constexpr Duration kSuspectedWithin = 20s;  // if it has crashed, and there is no link to it
+constexpr Duration kProofEvery = 20ms;      // each takes a key exchange
 
 }  // namespace
 
@@ -58,7 +59,10 @@ ChatState Copies::state_of(const meeting::PostedFile& post) const {
 std::vector<size_t> Copies::posts_to_tend(const std::set<PeerId>& authors) const {
   std::vector<size_t> places;
   for (const PeerId& author : authors) std::ranges::copy(catalogue_.posts_by(author), back_inserter(places));
-  for (const FileId& file : taken_over_) std::ranges::copy(catalogue_.posts_of(file), back_inserter(places));
+  for (const auto& [file, message] : store_.marks()) {
+    if (message == SentMark::kLeftHere && catalogue_.author_of(file))
+      std::ranges::copy(catalogue_.posts_of(file), back_inserter(places));
+  }
   sort_unique(places);
   return places;
 }
@@ -80,7 +84,11 @@ size_t Copies::count_only_copies() const {
 }
 
 void Copies::review(Instant now) {
-  reviewed_at_ = now;
+  std::erase_if(askers_, [&](const auto& each) {
+    const auto& [peer, asker] = each;
+    return mesh_.link(peer).heard_at > asker.asked_at + kAsksAgainWithin ||
+           (now > asker.asked_at + kSuspectedWithin && !mesh_.is_out_of_touch(now, peer));
+  });
   std::set<PeerId> authors = std::exchange(owed_, {});
   authors.insert(mesh_.self().id);
   for (const GuestMember& guest : mesh_.guests()) {
@@ -215,9 +223,10 @@ void Copies::note_asked(Instant now, Peer by, const FileId& file) {
 
 void Copies::take_over_from(Peer peer) {
   const auto asker = askers_.find(peer);
-  if (asker == askers_.end() || asker->second.asked_at + kAsksAgainWithin < reviewed_at_) return;
-  std::ranges::copy_if(asker->second.files, std::inserter(taken_over_, taken_over_.end()),
-                       [&](const FileId& file) { return store_.has(file); });
+  if (asker == askers_.end()) return;
+  for (const FileId& file : asker->second.files) {
+    if (store_.has(file)) store_.mark_sent({file, SentMark::kLeftHere});
+  }
 }
 
 void Copies::forget(Peer peer) {

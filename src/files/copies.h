@@ -6,7 +6,7 @@
 namespace tidemesh::files {
 
 // Sees to it that the files of this node's user, and of its guests, get onto three other members' disks, and
-// tells the chat how far that has come. It takes that over from a member who leaves before it is done.
+// tells the chat how far that has come. It takes that over from a member who goes before it is done.
 class Copies {
  public:
   // `offer` asks a linked member to keep a file.
@@ -61,10 +61,8 @@ class Copies {
   const Catalogue& catalogue_;
   Outbox& outbox_;
   Offer offer_;
-  std::set<PeerId> owed_;  // those with a file here that is not sent. A guest may have gone since.
-  std::map<Peer, Asker> askers_;
-  std::set<FileId> taken_over_;
-  Instant reviewed_at_ = kLongAgo;
+  std::set<PeerId> owed_;         // those with a file here that is not sent. A guest may have gone since.
+  std::map<Peer, Asker> askers_;  // who have not been seen to be done
   std::map<FileId, Tended> tended_;
   // The runs that have saved each message's file, until they are enough.
   std::map<meeting::EntryId, std::set<RunTag>> holders_;

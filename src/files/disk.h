@@ -12,6 +12,8 @@ namespace tidemesh::files {
 // That three others had a file when it was sent with one message. They may have deleted it by the next.
 struct SentMark {
   static constexpr uint64_t kFirstMessage = 0;  // whichever that was: older marks name none
+  // In place of a message: its sender has gone before three others had it, and left that to this node.
+  static constexpr uint64_t kLeftHere = UINT64_MAX;
 
   FileId file;
   uint64_t message = kFirstMessage;

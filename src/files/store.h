@@ -42,6 +42,7 @@ class Store {
 
   bool is_sent(const SentMark& mark) const { return sent_.contains(mark); }
   void mark_sent(const SentMark& mark);
+  const std::set<SentMark>& marks() const { return sent_; }
 
   std::optional<DiskJob> poll_job();
   void handle(Instant now, DiskAnswer answer);

@@ -212,18 +212,21 @@ TEST(Files, SoItDoesForTheMemberOnWhoseCopyItsSenderHasLeft) {
   }
 }
 
-TEST(Files, DISABLED_AlsoIfThatMemberHasRestarted) {
-  FileCall call{3};
-  call.machines[2].file_disk_works = false;
-  call.send(0, call.file);
-  call.run_for(10s);
-  call[0].leave(call.now);
-  call.run_for(40s);
-  call.start(1);
-  call.run_for(10s);
-  call[1].leave(call.now);
-  call.run_for(40s);
-  EXPECT_FALSE(call[1].check_handed_over());
+TEST(Files, ThatWereLeftWithAMemberAreMindedAfterItsRestartAndAfterTheSendersCrash) {
+  for (const bool crashes : {false, true}) {
+    FileCall call{3};
+    call.machines[2].file_disk_works = false;
+    call.send(0, call.file);
+    call.run_for(10s);
+    crashes ? call.machines[0].node.reset() : call[0].leave(call.now);
+    call.run_for(crashes ? 100s : 40s);
+    call.start(1);
+    call.run_for(10s);
+    call[1].leave(call.now);
+    call.run_for(40s);
+    const Result<> left = call[1].check_handed_over();
+    EXPECT_TRUE(!left && left.error().message.find("1 of the files") != std::string::npos) << crashes;
+  }
 }
 
 TEST(Files, ButNotOnceTheyAreSent) {
