@@ -13,12 +13,14 @@ constexpr size_t kMaxStreams = 8192;
 Playout::Playout(std::deque<Event>& events, Duration deadline, Instant now)
     : events_(events), deadline_(deadline), remembers_from_(now) {}
 
-void Playout::offer(Instant now, PlayFrame frame, Duration since_previous) {
+void Playout::offer(Instant now, PlayFrame frame, Duration since_previous,
+                    std::optional<FrameNumber> earlier) {
   // Whatever the clocks say, it was sent before it arrived.
   frame.play_by = std::min(frame.play_by, now + deadline_);
   Sequencer* sequencer = sequencer_for(now, frame);
   if (!sequencer) return;
   const Instant wake_before = sequencer->next_wake();
+  if (earlier) sequencer->begin_at(*earlier);
   sequencer->offer(now, std::move(frame), since_previous);
   if (sequencer->next_wake() == wake_before) return;
   if (wake_before == kNever) holding_.push_back(sequencer);

@@ -20,8 +20,9 @@ class Playout {
 
   // A watch begins with the first frame offered and lasts until stop(). A later run of the same source
   // and track takes over from an earlier one for good. Frames may come in any order, late, or twice.
-  // `since_previous` tells when the frame before this one falls due.
-  void offer(Instant now, PlayFrame frame, Duration since_previous);
+  // `since_previous` tells when the frame before this one falls due. A watch that this frame would begin
+  // begins at `earlier` instead, if that is given.
+  void offer(Instant now, PlayFrame frame, Duration since_previous, std::optional<FrameNumber> earlier = {});
   // This frame is not coming, so nothing should wait for it: its layer was shed.
   void skip(Instant now, StreamId stream, FrameNumber number);
   // Drops what is held. If the watch is taken up again, the frames in between are reported as missed.

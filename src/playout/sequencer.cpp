@@ -23,6 +23,13 @@ void Sequencer::offer(Instant now, PlayFrame frame, Duration since_previous) {
   release(now);
 }
 
+void Sequencer::begin_at(FrameNumber number) {
+  if (tally_.offered_at == kLongAgo) next_ = number;
+  if (watching_ || number < next_) return;
+  miss_until(number);
+  watching_ = true;
+}
+
 void Sequencer::skip(Instant now, FrameNumber number) {
   if (number < next_ || number - next_ >= skipped_.size()) return;
   skipped_.set(number - next_);

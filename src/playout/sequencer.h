@@ -30,6 +30,8 @@ class Sequencer {
   Sequencer(std::deque<Event>& events, const PlayFrame& first);
 
   void offer(Instant now, PlayFrame frame, Duration since_previous);
+  // The next frame offered waits for this one, unless a watch is under way.
+  void begin_at(FrameNumber number);
   void skip(Instant now, FrameNumber number);
   // Drops what is held. The next frame offered waits for nothing.
   void stop();

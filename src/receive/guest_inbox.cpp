@@ -9,6 +9,7 @@ constexpr size_t kMostSigners = 4096;
 constexpr size_t kMostSlots = 1 << 16;
 constexpr size_t kMostHeldBytes = 32 << 20;
 
+constexpr FrameNumber kMostOvertaken = 8;
 constexpr Duration kTidyInterval = 100ms;
 constexpr Duration kShortestPause = 1500ms;
 
@@ -111,10 +112,19 @@ std::optional<GuestInbox::Sealed> GuestInbox::poll_sealed() {
 
 void GuestInbox::accept(Instant now, const Sealed& sealed, PlainFrame frame) {
   const auto [sent_at, lasts] = sealed.lifetime;
+  // A picture begins with a key frame, which is large, and so is often overtaken.
+  std::optional<FrameNumber> earlier;
+  if (is_picture(sealed.stream) && !frame.info.key) {
+    const auto end = slots_.lower_bound({sealed.stream, sealed.number, 0});
+    const auto unfinished = std::find_if(
+        slots_.lower_bound({sealed.stream, sealed.number - std::min(sealed.number, kMostOvertaken), 0}), end,
+        [](const auto& each) { return each.second.assembly.has_value(); });
+    if (unfinished != end) earlier = unfinished->first.number;
+  }
   playout_.offer(now,
                  {sealed.source, sealed.stream, sealed.number, frame.info, sent_at, sent_at + lasts,
                   std::move(frame.data)},
-                 frame.since_previous);
+                 frame.since_previous, earlier);
 }
 
 void GuestInbox::reject(const Sealed& sealed) {

@@ -46,6 +46,14 @@ TEST_F(PlayoutTest, FramesInOrderPassStraightThroughFromWhereverTheWatchBegins) 
   EXPECT_EQ(playout_.next_wake(), kNever);
 }
 
+TEST_F(PlayoutTest, AWatchBeginsWithAnEarlierFrameThatIsKnownToBeOnItsWay) {
+  playout_.offer(kStart + 200ms, frame(kCamera, 5, 5 * kInterval), kInterval, 4);
+  EXPECT_EQ(told(), "");
+  arrive(4, 201ms);
+  playout_.offer(kStart + 230ms, frame(kCamera, 6, 6 * kInterval), kInterval, 3);
+  EXPECT_EQ(told(), "4 5 6");
+}
+
 TEST_F(PlayoutTest, AFrameWaitsForTheOneThatItOvertook) {
   arrive(0, 50ms);
   arrive(2, 110ms);
