@@ -106,6 +106,10 @@ TEST(SimulatedPods, AskNoMoreOfThinLinesThanTheyCarry) {
   EXPECT_GE(play_out(scenario)["on_time"], 0.98);
 }
 
+TEST(SimulatedPods, AllowForJitterOnEveryLastMile) {
+  EXPECT_GE(play({{"laptop", "jitter_ms = 6"}, {"walled", "pod = 'none'"}})["on_time"], 0.98);
+}
+
 Figures kill_tabs(int count) {
   return play({{"walled", "pod = 'none'"}},
               "[[event]]\nat_s = 15\ndo = 'crash'\nwho = { group = 'laptop', count = " +

@@ -150,7 +150,8 @@ class Host {
   LinkId last_link_ = 0;
   Instant repair_at_ = kNever;
   Duration queue_{};
-  double early_repairs_ = 0;                          // that may yet be made though they could wait
+  Duration lateness_{};       // of copies, beyond what is reckoned: it grows while too many are overdue
+  double early_repairs_ = 0;  // that may yet be made though they could wait
   std::deque<std::pair<Instant, Duration>> holdups_;  // until when each counts; later ones are shorter
   std::vector<Output> output_;
 };

@@ -17,6 +17,10 @@ constexpr Duration kRest = 300ms;
 // that until nothing came, so it then waits for as long as it safely can.
 constexpr double kEarlyRepairsForACopy = 0.15;
 constexpr double kMostEarlyRepairs = 32;
+// These settle where one copy in fifteen is overdue, which is more than two hops lose.
+constexpr Duration kSoonerForACopy = 5us;
+constexpr Duration kLaterForAMiss = 70us;
+constexpr Duration kMostLateness = 30ms;
 
 }  // namespace
 
@@ -72,7 +76,7 @@ void Host::handle_timeout(Instant now) {
 }
 
 void Host::repair(Instant now, Guest& guest, Duration patience) {
-  const Instant due_by = now - guest.seat.rtt / 2 - kDueMargin - held_up(now);
+  const Instant due_by = now - guest.seat.rtt / 2 - kDueMargin - lateness_ - held_up(now);
   std::erase_if(guest.awaited, [&](const Copy& copy) {
     const bool is_last_chance = now + kRepairRound + guest.seat.rtt > copy.expires;
     const bool is_unheard = patience > 0ms && copy.due <= due_by - patience;
@@ -96,7 +100,10 @@ void Host::note_fate(Instant now, const Guest& guest, const Copy& copy, bool cam
   const auto found = guests_.find(copy.relay);
   if (found == guests_.end() || !guest.pod || found->second.pod != guest.pod) return;
   Guest& relay = found->second;
-  if (now >= guest.silent_until) relay.line.note_copy(came);
+  if (now >= guest.silent_until) {
+    relay.line.note_copy(came);
+    lateness_ = std::clamp(lateness_ + (came ? -kSoonerForACopy : kLaterForAMiss), Duration{}, kMostLateness);
+  }
   Way& way = relay.ways[guest.place];
   // Those that were under way together count as one.
   if (came || now >= way.rests_until) way.misses = came ? 0 : way.misses + 1;

@@ -73,7 +73,8 @@ void Host::spread(Instant now, const Frame& frame, std::span<const GuestId> ids)
     Guest& guest = guests_.at(id);
     const Duration rtt = guest.seat.rtt;
     const Instant expires = frame.play_by + guest.seat.grace, last = expires - rtt / 2 - kDueMargin;
-    viewers.push_back({&guest, expires, last, last - kReceiptGap - rtt});
+    // A repair and the receipt before it meet the same jitter as the copy.
+    viewers.push_back({&guest, expires, last, last - kReceiptGap - rtt - 2 * lateness_});
   }
   std::ranges::sort(viewers, {}, &Viewer::due_by);
   for (size_t generation = 0; generation < frame.dated.layout().generations; ++generation)
