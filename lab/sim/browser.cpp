@@ -96,7 +96,7 @@ void Browser::arrive(GuestLine& host) {
   host.send(
       guest::Arrive{pass, identity_.sign(guest::proof_of_arrival(host.connection->fingerprint(), run_))});
   if (pod_part_ != PodPart::none)
-    host.pod.emplace(connections_, host.door, pod_part_, offer_, secrets_.next_u64());
+    host.pod.emplace(connections_, host.door, hosts_.reflectors(), pod_part_, offer_, secrets_.next_u64());
   for (const auto& [type, request] : said_) tell_host(request);
 }
 

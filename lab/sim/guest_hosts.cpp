@@ -1,6 +1,11 @@
 #include "sim/guest_hosts.h"
 
 namespace tidemesh::lab {
+namespace {
+
+constexpr size_t kMostReflectors = 5;
+
+}  // namespace
 
 GuestHosts::GuestHosts(PeerConnections& connections, const Invitation& invitation, uint64_t seed)
     : connections_(connections), invitation_(invitation), choice_(invitation.deadline, seed) {
@@ -21,6 +26,7 @@ bool GuestHosts::tick(Instant now, bool is_sending) {
   const std::vector<roaming::Command> commands = choice_.tick(now, readings, {is_sending});
   for (auto& [id, line] : lines_) {
     if (!line.answers()) continue;
+    keep_reflector(doors_.at(id));
     if (std::vector<guest::Door>& doors = line.greeting->doors; !doors.empty())
       choice_.learn(id, keep(std::exchange(doors, {})));
     for (const guest::Refer& refer : std::exchange(line.referrals, {})) choice_.refer(id, keep(refer.doors));
@@ -54,6 +60,13 @@ std::vector<roaming::Door> GuestHosts::keep(std::span<const guest::Door> doors) 
     kept.push_back({id, run, address.v4_ip(), !door.via.empty()});
   }
   return kept;
+}
+
+void GuestHosts::keep_reflector(const guest::Door& door) {
+  const Address& address = door.via.empty() ? door.addresses.front() : door.via.front();
+  std::erase(reflectors_, address);
+  if (reflectors_.size() == kMostReflectors) reflectors_.erase(reflectors_.begin());
+  reflectors_.push_back(address);
 }
 
 void GuestHosts::obey(Instant now, roaming::Command command) {

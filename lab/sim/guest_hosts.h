@@ -27,11 +27,14 @@ class GuestHosts {
   auto lines() { return std::views::values(lines_); }
   auto lines() const { return std::views::values(lines_); }
   GuestStatus status() const;
+  // The open members by which nodes have lately answered, as in web/src/guest/pod/reflectors.ts.
+  const std::vector<Address>& reflectors() const { return reflectors_; }
 
   Duration wall_lead{};  // of the wall clock over the page's own
 
  private:
   std::vector<roaming::Door> keep(std::span<const guest::Door> doors);
+  void keep_reflector(const guest::Door& door);
   void obey(Instant now, roaming::Command command);
 
   PeerConnections& connections_;
@@ -42,6 +45,7 @@ class GuestHosts {
   std::map<Address, roaming::DoorId> ids_;
   std::map<roaming::DoorId, guest::Door> doors_;
   std::map<roaming::DoorId, GuestLine> lines_;
+  std::vector<Address> reflectors_;  // the latest last
   std::optional<roaming::DoorId> host_;
   roaming::DoorId next_id_ = 0;
   size_t dials_ = 0;

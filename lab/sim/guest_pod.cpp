@@ -26,8 +26,8 @@ void GuestPod::obey(Instant now, PeerConnection& line, pod::Member::Command comm
   const auto link = links_.find(id);
   switch (kind) {
     case Kind::open:
-      return connections_.add(links_[id] =
-                                  std::make_shared<MateConnection>(host_, static_cast<uint32_t>(random_())));
+      return connections_.add(links_[id] = std::make_shared<MateConnection>(
+                                  host_, reflectors_, static_cast<uint32_t>(random_())));
     case Kind::connect:
       if (link != links_.end()) link->second->connect(bytes);
       return;

@@ -13,8 +13,15 @@ namespace tidemesh::lab {
 // Holds a simulated guest's links for a pod::Member, at one host.
 class GuestPod {
  public:
-  GuestPod(PeerConnections& connections, guest::Door host, PodPart part, Rate offer, uint64_t seed)
-      : member(offer), connections_(connections), host_(std::move(host)), part_(part), random_(seed) {}
+  // `reflectors` outlive it.
+  GuestPod(PeerConnections& connections, guest::Door host, const std::vector<Address>& reflectors,
+           PodPart part, Rate offer, uint64_t seed)
+      : member(offer),
+        connections_(connections),
+        host_(std::move(host)),
+        reflectors_(reflectors),
+        part_(part),
+        random_(seed) {}
 
   // Takes what the links have brought, and does what is due. That host's clock is at most `ahead`.
   void take_turn(Instant now, PeerConnection& line, GuestDecoder& decoder, Duration ahead);
@@ -26,6 +33,7 @@ class GuestPod {
 
   PeerConnections& connections_;
   const guest::Door host_;
+  const std::vector<Address>& reflectors_;
   const PodPart part_;
   Random random_;
   boost::container::flat_map<pod::LinkId, std::shared_ptr<MateConnection>> links_;

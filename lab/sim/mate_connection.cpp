@@ -1,5 +1,6 @@
 #include "sim/mate_connection.h"
 
+#include "base/algorithms.h"
 #include "webrtc/big_endian.h"
 #include "webrtc/sctp_receiver.h"
 #include "webrtc/stun.h"
@@ -29,11 +30,8 @@ std::optional<Address> read_reflection(ByteView answer) {
 
 }  // namespace
 
-MateConnection::MateConnection(const guest::Door& host, uint32_t name)
-    : PeerConnection(host),
-      name_(name),
-      reflector_(host.via.empty() ? host.addresses.front() : host.via.front()),
-      sctp_(name) {}
+MateConnection::MateConnection(const guest::Door& host, std::vector<Address> reflectors, uint32_t name)
+    : PeerConnection(host), name_(name), reflectors_(std::move(reflectors)), sctp_(name) {}
 
 void MateConnection::connect(ByteView signal) {
   Reader in{signal};
@@ -51,7 +49,7 @@ void MateConnection::send(webrtc::Message message) {
 void MateConnection::handle_datagram(Instant now, const Address& from, ByteView bytes) {
   wake_at_ = kLongAgo;
   has_news_ = true;
-  if (const auto seen_at = from == reflector_ ? read_reflection(bytes) : std::nullopt;
+  if (const auto seen_at = contains(reflectors_, from) ? read_reflection(bytes) : std::nullopt;
       seen_at && !std::exchange(is_reflected_, true)) {
     Writer out{signal_.emplace()};
     out.u32(name_);
@@ -97,8 +95,8 @@ bool MateConnection::poll_transmit(Instant now, Datagram& out) {
 bool MateConnection::poll_packet(Instant now, Datagram& out) {
   using guest_wire::Flight;
   if (now >= flight_at_ && !is_reflected_) {
-    flight_at_ = now + kRepeatFlightAfter;
-    guest_wire::fill(out, reflector_, kBareRequest);
+    guest_wire::fill(out, reflectors_[asked_ % reflectors_.size()], kBareRequest);
+    if (++asked_ % reflectors_.size() == 0) flight_at_ = now + kRepeatFlightAfter;
   } else if (now >= flight_at_) {
     const bool is_done = flight_ == guest_wire::kFlights;
     flight_at_ = now + (is_done ? kConsentGap : flight_ == 0 ? kCheckGap : kRepeatFlightAfter);

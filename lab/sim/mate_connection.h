@@ -11,8 +11,8 @@ namespace tidemesh::lab {
 // SCTP's opening. It has a browser's window.
 class MateConnection : public PeerConnection {
  public:
-  // `host` is the door of the pod's host.
-  MateConnection(const guest::Door& host, uint32_t name);
+  // `host` is the door of the pod's host. It asks all the `reflectors`, and goes by the first answer.
+  MateConnection(const guest::Door& host, std::vector<Address> reflectors, uint32_t name);
 
   // What the other end needs: once, as soon as it is known.
   std::optional<Bytes> poll_signal() { return std::exchange(signal_, std::nullopt); }
@@ -41,7 +41,8 @@ class MateConnection : public PeerConnection {
   Instant wake_at_ = kLongAgo;
   bool has_news_ = false;
   const uint32_t name_;
-  const Address reflector_;
+  const std::vector<Address> reflectors_;
+  size_t asked_ = 0;
   bool is_reflected_ = false;
   std::optional<Bytes> signal_;
   std::optional<Address> mate_;

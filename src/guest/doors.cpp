@@ -33,6 +33,7 @@ constexpr Duration kUntimed = 80ms;
 
 // One may have died.
 constexpr size_t kMostVia = 2;
+constexpr Duration kFurthestIntroducer = 90ms;
 
 bool is_open(const Mesh& mesh, Peer peer) {
   return mesh.member(peer).reach <= Reach::open && !mesh.addresses(peer).empty();
@@ -53,6 +54,18 @@ std::vector<Address> introducers_of(const Mesh& mesh, Peer peer) {
     via.push_back(*mesh.seen_at());
   add_anchors(mesh, mesh.member(peer), via);
   return via;
+}
+
+// Anchors are near, and so may go together, just when the guests of other hosts come and need lanes.
+std::optional<Peer> far_introducer(const Mesh& mesh) {
+  std::optional<Peer> furthest;
+  for (const Peer peer : mesh.linked()) {
+    const Duration rtt = mesh.link(peer).base_rtt;
+    if (rtt < kFurthestIntroducer && is_open(mesh, peer) &&
+        (!furthest || rtt > mesh.link(*furthest).base_rtt))
+      furthest = peer;
+  }
+  return furthest;
 }
 
 std::vector<Peer> sample_members(const Mesh& mesh, Random& random) {
@@ -110,7 +123,11 @@ std::optional<Door> own_door(const Mesh& mesh) {
   if (mesh.self().reach != Reach::cone || !mesh.seen_at()) return std::nullopt;
   Door door{mesh.self().run, {*mesh.seen_at()}};
   add_anchors(mesh, mesh.self(), door.via);
-  return door.via.empty() ? std::nullopt : std::optional{std::move(door)};
+  if (door.via.empty()) return std::nullopt;
+  if (const std::optional<Peer> far = far_introducer(mesh);
+      far && !contains(door.via, mesh.addresses(*far).front()))
+    door.via.push_back(mesh.addresses(*far).front());
+  return door;
 }
 
 std::optional<Door> door_of(const Mesh& mesh, Peer peer, bool open_only) {
