@@ -84,6 +84,7 @@ void GuestHosts::obey(Instant now, roaming::Command command) {
       return;
     case Kind::ping: {
       guest::Ping ping{.need = host() ? host()->need : Rate{}};
+      if (host() && host()->greeting) ping.host = host()->greeting->host_run;
       for (const GuestLine& line : lines()) line.bound_queue(now, ping.most_queue);
       return lines_.at(id).ping(now, ping);
     }

@@ -104,6 +104,7 @@ void GuestLine::take_pong(Instant now, const guest::Pong& pong) {
   rtt_ =
       std::min(now - asked_at, rtt_ ? *rtt_ + from_ms(to_ms(*rtt_ / 20 + 100us) * steps) : Duration::max());
   price_ = pong.price;
+  standby_price_ = pong.standby_price;
   if (price_) need = pong.need;
   stamp = pong.stamp;
 }
@@ -124,7 +125,8 @@ roaming::Reading GuestLine::reading(roaming::DoorId id) const {
           .price = price_,
           .reached = company.reached,
           .cut_off = company.cut_off,
-          .lacking = company.lacking};
+          .lacking = company.lacking,
+          .standby_price = standby_price_};
 }
 
 Duration GuestLine::Bound::at(Instant now, int direction) const {

@@ -79,6 +79,7 @@ class GuestLine {
   uint32_t next_ping_ = 0;
   std::optional<Duration> rtt_;
   std::optional<Duration> price_;
+  Duration standby_price_{};
   Duration most_queue_{};
   guest::Ways ways_;
   Bound most_ahead_;

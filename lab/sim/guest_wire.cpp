@@ -83,6 +83,7 @@ std::optional<guest::Notice> decode_notice(ByteView bytes) {
       if (!in.empty()) pong.price = Duration{in.u32()};
       if (!in.empty()) pong.need = Rate::from_kbps(in.u16());
       if (!in.empty()) pong.least = {Duration{in.u32()}, Duration{in.u32()}};
+      if (!in.empty()) pong.standby_price = 1ms * in.u8();
       if (!in.empty()) pong.took = {Duration{in.u32()}, Duration{in.u32()}};
       return pong;
     }

@@ -112,6 +112,7 @@ void NodeLoop::report_handover(Instant now) {
 }
 
 void NodeLoop::turn() {
+  const Instant began_at = host_now();
   node_.expect_turn();
   read_wall_clock();
   // Datagrams before timers: after a stall, what waits in the socket shows that the peers were not silent.
@@ -130,7 +131,9 @@ void NodeLoop::turn() {
 
   batch_.stretch_to(node_.batches_between_turns());
   wake_rule_.on_turn(now, datagrams, batch_.length());
-  own_work_.end_turn(host_now());
+  const Instant ended_at = host_now();
+  own_work_.end_turn(ended_at);
+  node_.guests().note_turn(ended_at - began_at);
 }
 
 void NodeLoop::read_wall_clock() {

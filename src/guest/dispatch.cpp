@@ -16,6 +16,9 @@ constexpr Duration kStandsAfter = 250ms;
 // A loss breaks a picture until its next key frame, so the same few tiles bear them all.
 constexpr Duration kLongestStandingWait = 40ms;
 constexpr Duration kWaitForEachLesserTile = 6ms;
+// A frame that has waited less came too late, or its guest is too far.
+constexpr Duration kWaitThatIsToBlame = 10ms;
+constexpr size_t kFewestThatTell = 50;
 constexpr Duration kLeadOfSpeech = 1h;
 
 }  // namespace
@@ -31,6 +34,7 @@ void Dispatch::add(Instant now, Instant leave_by, std::shared_ptr<Frame> frame,
       track == Track::thumbnail
           ? now + kLongestStandingWait + kWaitForEachLesserTile * static_cast<int>(lesser_tiles)
           : kNever;
+  added_ += guests.size();
   jobs_.push({leave_by - lead, now, stale_at, std::move(frame), {guests.begin(), guests.end()}});
 }
 
@@ -40,8 +44,21 @@ std::optional<Dispatch::Job> Dispatch::poll(Instant now, Rate pace) {
     Job job = jobs_.top();
     jobs_.pop();
     if (now < waiting_since_ + kStandsAfter || now < job.stale_at) return job;
+    dropped_ += job.guests.size();
   }
   return std::nullopt;
+}
+
+bool Dispatch::stands(Instant now) const { return !jobs_.empty() && now >= waiting_since_ + kStandsAfter; }
+
+void Dispatch::note_too_late(Instant now, const Job& job) {
+  dropped_ += now >= job.added_at + kWaitThatIsToBlame;
+}
+
+double Dispatch::take_dropped_share() {
+  const size_t dropped = std::exchange(dropped_, 0);
+  return static_cast<double>(dropped) /
+         static_cast<double>(std::max({std::exchange(added_, 0), dropped, kFewestThatTell}));
 }
 
 Instant Dispatch::next_wake(Rate pace) const {

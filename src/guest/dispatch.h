@@ -38,6 +38,13 @@ class Dispatch {
   std::optional<Job> poll(Instant now, Rate pace);
   Instant next_wake(Rate pace) const;
 
+  // Frames have been waiting without a break for longer than any burst takes.
+  bool stands(Instant now) const;
+  // One guest of that job has no time left for it.
+  void note_too_late(Instant now, const Job& job);
+  // Of the frames for each guest since the last call, those that were lost by waiting here.
+  double take_dropped_share();
+
   // What the transport is handed, by whatever way, and what it has sent.
   void note_handed(Instant now, size_t bytes);
   void note_sent(Instant now, size_t bytes, bool more_waits);
@@ -48,6 +55,7 @@ class Dispatch {
   size_t handed_bytes_ = 0;         // and not yet sent
   Instant waiting_since_ = kNever;  // without a break
   Instant moved_at_ = kLongAgo;
+  size_t added_ = 0, dropped_ = 0;
 };
 
 }  // namespace tidemesh::guest

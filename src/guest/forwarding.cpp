@@ -23,6 +23,9 @@ constexpr Duration kSilentInPod = 200ms;
 constexpr Duration kLeastTimeInHand = 3ms;
 // For a thumbnail that has waited so long, a mix would cost those behind it more than it saves.
 constexpr Duration kQueueThatEndsMixes = 12ms;
+// Until then a new large picture cannot be shown, and the old one is still sent. Both together were two
+// fifths more than a host's usual load, at each change of speaker.
+constexpr Duration kKeyFrameComesWithin = 600ms;
 constexpr Duration kNamingSpan = 1s;
 
 }  // namespace
@@ -92,8 +95,8 @@ void Guests::forward(Instant now, const PeerId& signer, StreamId id, FrameNumber
     const Instant expires = play_by + guest.least_ways.up + guest.extension;
     const Instant leave_by = expires - guest.downlink.rtt().value_or(0ms);
     const bool is_late = leave_by < now;
-    if (guest.size_changes.awaits_key_frame(id, frame.info.key && !is_late))
-      ask_for_key_frame(now, guest, id);
+    const bool awaits_key_frame = guest.size_changes.awaits_key_frame(id, frame.info.key && !is_late);
+    if (awaits_key_frame) ask_for_key_frame(now, guest, id);
     if (is_late) continue;  // it would count against the guest's line
     auto& [since, named_at, key, lesser] = taken->second;
     give_keys(guest_id, guest, signer, run_of(id), key);
@@ -104,6 +107,7 @@ void Guests::forward(Instant now, const PeerId& signer, StreamId id, FrameNumber
       guest.bundler.add(now, signer_record({id, signer}), expires, urgent);
       bundles_due_ = std::min(bundles_due_, guest.bundler.next_wake());
     }
+    if (awaits_key_frame && track_of(id) == Track::video && now < since + kKeyFrameComesWithin) continue;
     if (guest.is_local) {
       for (const SharedBytes& record : outgoing->dated.records())
         guest.bundler.add(now, *record, expires, urgent);
@@ -142,7 +146,10 @@ void Guests::dispatch(Instant now) {
       if (guest == nullptr || !guest->taken.contains(stream)) continue;
       const Instant expires = play_by + guest->least_ways.up + guest->extension;
       const Instant leave_by = expires - guest->downlink.rtt().value_or(0ms);
-      if (leave_by < now + dispatch_.backlog(pace) / 2 + kLeastTimeInHand) continue;
+      if (leave_by < now + dispatch_.backlog(pace) / 2 + kLeastTimeInHand) {
+        dispatch_.note_too_late(now, *job);
+        continue;
+      }
       context_.uplink.queued_for_guest(leave_by);
       const auto pod = guest->is_in_pod ? pods_->pod_of(id) : std::nullopt;
       if (pod && (in_pod.empty() || pod == pods_->pod_of(in_pod.front()))) {

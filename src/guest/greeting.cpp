@@ -38,9 +38,11 @@ void Guests::answer(Instant now, GuestId id, Guest& guest, Ping ping) {
   if (guest.referrals.poll_new_anchors(self.anchors) && self.reach == Reach::cone) send_greeting(id, guest);
   if (guest.is_far()) measure_remoteness(now);
   if (ping.need > Rate{}) guest.stated_need = ping.need;  // the ping that answers a greeting names none
+  if (ping.host != RunTag{}) guest.stated_host = ping.host;
   guest.last_hop.add_queue_bound(now, ping.most_queue);
   Pong pong{ping.number, now, meeting_.next_stamp(now), guest.is_outdated ? 0ms : price_for(guest),
-            need_of(guest)};
+            need_at(guest, 1)};
+  pong.standby_price = standby_price_for(guest);
   if (ping.wall != Duration{})
     pong.took = guest.last_hop.add_wall_reading(now, ping.wall, context_.mesh.wall_leads());
   guest.least_ways = pong.least = pong.price ? least_ways_of(guest) : Ways{};

@@ -139,8 +139,10 @@ void Guests::handle_timeout(Instant now) {
   if (guests_.empty() && sent_bytes_ == 0) upload_ = {};
   follow(upload_, sent_bytes_);
   context_.uplink.set_aside(upload_);
+  processor_.update(now, context_.uplink.upload());
   relaying_ = relaying_ + (context_.uplink.upload() - upload_ - relaying_) * kBlendOfStreams;
   measure_pods();
+  follow_drops();
   watches_in_tick_ = 0;
   stale_ = true;
 }

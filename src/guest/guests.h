@@ -16,6 +16,7 @@
 #include "guest/intake.h"
 #include "guest/key_duties.h"
 #include "guest/last_hop.h"
+#include "guest/processor_room.h"
 #include "guest/receipts.h"
 #include "guest/referrals.h"
 #include "guest/room.h"
@@ -134,6 +135,8 @@ class Guests {
   // All that they are to be sent, most important first.
   const std::vector<StreamId>& wanted() const { return wanted_; }
   void handle_timeout(Instant now);
+  // How long each turn of the node's loop took, for guests or not.
+  void note_turn(Duration work) { processor_.note_turn(work); }
   Instant next_wake() const;
   // Sends them elsewhere.
   void leave(Instant now);
@@ -198,6 +201,7 @@ class Guests {
 
     bool open_only = false;  // as its latest hello said
     Rate stated_need;        // and its latest ping
+    RunTag stated_host{};
     bool was_handed_on = false;
     Instant offer_lasts_until = kLongAgo;
     std::optional<Arrive> outrun;  // it came too late for the seat that it had been offered
@@ -214,6 +218,7 @@ class Guests {
     size_t watched_bytes = 0;
     size_t pod_bytes = 0;
     bool is_in_pod = false;
+    bool is_linked = false;       // to most of that pod's relays
     Instant heard_at = kLongAgo;  // anything, if only an acknowledgement
     boost::container::flat_map<StreamId, Taken> taken;
     KeyFrameAllowance key_frames;
@@ -294,10 +299,12 @@ class Guests {
   void handle_lane(Instant now, GuestId id, Guest& lane, const Request& request);
 
   // placing.cpp
-  Rate need_of(const Guest& guest) const;
+  Rate need_of(const Guest& guest) const { return need_at(guest, cost_factor(guest)); }
+  Rate need_at(const Guest& guest, double cost_factor) const;
   double cost_factor(const Guest& guest) const;
   Rate watched_by(const Guest& guest) const;
-  Rate most_for_seats() const { return most_for_guests(context_.uplink.capacity_with_guests(), relaying_); }
+  Rate capacity() const { return processor_.within(context_.uplink.capacity_with_guests()); }
+  Rate most_for_seats() const { return most_for_guests(capacity(), relaying_) * (1 - squeeze_); }
   double fullness_of(const Demand& demand) const;
   size_t most_beside(const Guest& guest) const;
   Rate booking_of(const Guest& guest) const;
@@ -306,6 +313,8 @@ class Guests {
   // Until it has said who it is, it may be admitted.
   std::optional<Duration> price_for(const Guest& guest,
                                     meeting::Standing standing = meeting::Standing::admitted) const;
+  double fullness_for(const Guest& guest, Demand demand) const;
+  Duration standby_price_for(const Guest& guest) const;
   bool is_full_for(const Guest& guest) const;
   std::optional<GuestId> giving_way_to(const Guest& guest, meeting::Standing standing) const;
   Duration own_delay(const Guest& guest) const;
@@ -320,6 +329,17 @@ class Guests {
   std::vector<StreamId> take_streams(Instant now, Guest& guest, std::vector<StreamId> streams);
   void forget_streams_that_changed_hands();
 
+  // sharing.cpp
+  struct Shares {
+    Rate seated, newcomer;  // the most that each may take of this node
+  };
+  static bool is_new(Instant now, const Guest& guest);
+  void follow_drops();
+  Rate saved_by_shrinking(StreamId video) const;
+  Rate present_need(const Guest& guest) const;
+  void shrink_rare_pictures(Instant now);
+  Shares share_out(Instant now);
+
   // forwarding.cpp
   void ask_for_key_frame(Instant now, Guest& guest, StreamId stream);
   void tell_delivery();
@@ -331,6 +351,8 @@ class Guests {
   // relaying.cpp
   void take_pod_word(Instant now, GuestId id, const Guest& guest, ByteView word);
   void measure_pods();
+  // Until its links are open, a guest in a pod is served directly.
+  double present_cost_factor(const Guest& guest) const;
   void review_pods(Instant now);
   void send_pods_output(Instant now);
 
@@ -375,8 +397,10 @@ class Guests {
   // By key, so that neither turning a camera off and on nor coming again earns a new allowance.
   std::map<PeerId, Policer> cameras_;
   std::map<StreamId, Stream> streams_;
+  std::map<StreamId, Instant> shrunk_;  // videos whose thumbnails are sent instead, and until when
   std::vector<StreamId> wanted_;
   Dispatch dispatch_;
+  ProcessorRoom processor_;
   std::unique_ptr<pod::Host> pods_;
   // Bytes in a tick, smoothed: what the guests in pods watch, and what that takes of this node.
   double pods_watched_ = 0;
@@ -384,9 +408,11 @@ class Guests {
   Ring<Outgoing> outbox_;
   std::vector<PlayFrame> bridged_;
   Instant bundles_due_ = kNever;
-  Rate relaying_;                         // what this node sends to members, smoothed
-  mutable std::optional<Demand> demand_;  // nothing once it has changed
+  Rate relaying_;                               // what this node sends to members, smoothed
+  mutable std::optional<Demand> demand_;        // nothing once it has changed
+  mutable std::map<RunTag, Rate> standing_by_;  // with that, by their hosts
   Instant short_at_ = kLongAgo;
+  double squeeze_ = 0;  // the share of the seats' room that dropped frames have shown not to be there
   bool stale_ = false;
   size_t guests_cameras_ = 0;  // in the whole meeting
   size_t watches_in_tick_ = 0;

@@ -46,6 +46,7 @@ Ping read_ping(Reader& in) {
   ping.wall = std::chrono::seconds{in.u32()};
   ping.wall += Duration{in.u32()};
   ping.most_queue = 1ms * in.u8();
+  if (!in.empty()) ping.host = RunTag{in.u32()};
   return ping;
 }
 
@@ -86,6 +87,7 @@ Bytes encode(const Request& request) {
                    out.u32(static_cast<uint32_t>(m.wall / 1s));
                    out.u32(static_cast<uint32_t>((m.wall % 1s).count()));
                    out.u8(static_cast<uint8_t>((std::min(m.most_queue, Ping::kAnyQueue) + 999us) / 1ms));
+                   if (m.host != RunTag{}) out.u32(static_cast<uint32_t>(m.host));
                  },
                  [&](const Arrive& m) {
                    m.pass.write(out);
@@ -183,6 +185,7 @@ Bytes encode(Notice notice) {
                           write_need(out, m.need);
                           write_us(out, m.least.up);
                           write_us(out, m.least.down);
+                          out.u8(static_cast<uint8_t>(std::min<int64_t>(m.standby_price / 1ms, UINT8_MAX)));
                           if (m.took.least > m.took.most) return;
                           write_us(out, m.took.least);
                           write_us(out, m.took.most);

@@ -54,6 +54,7 @@ struct Ping {
   // The longest queue that its uplink can hold now: what a round trip to its host has just taken beyond the
   // distance that the host has proved.
   Duration most_queue = kAnyQueue;
+  RunTag host{};  // its present one, whose guests may all come together
 };
 // Asks to be taken in, or, from one who is, to go by another name.
 struct Arrive {
@@ -137,6 +138,8 @@ struct Pong {
   Rate need{};   // what that seat takes, or zero if unknown
   Ways least{};  // see last_hop.h
   WallTiming took{};
+  // What to add to the price in comparing standbys, in whole milliseconds.
+  Duration standby_price{};
 };
 struct Answer {
   enum class Verdict : uint8_t { taken_in, no_room };

@@ -1,3 +1,4 @@
+#include "base/ramp.h"
 #include "governor/governor.h"
 #include "guest/guests.h"
 #include "mesh/announcement.h"
@@ -17,11 +18,26 @@ constexpr size_t kMembersForEachCopy = 12;
 constexpr size_t kMostLocalGuests = 64;
 // The rest of what a host sends to members moves to other relays as its guests grow.
 constexpr double kRelayingThatStays = 0.3;
-// Of the seat of a guest who keeps this node ready. Were that free, all of a host's guests would pick the
-// same standby, and overfill it when their host died. See journal/surge.md.
+// Of the seat of a guest who keeps this node ready, which those who sit here leave free. See
+// journal/surge.md.
 constexpr double kStandbysShare = 0.3;
 // Of the room. Anybody with the link can stand by.
 constexpr double kMostForStandbys = 0.3;
+constexpr Rate kMostCopiesOfAStandby = Rate::from_kbps(30'000);
+// A standby is priced beside all the others of its host, and this share of the rest. The price must outweigh
+// the way to another town: with two fifths of this slope, narrow lines took about as many orphans as before.
+constexpr double kShareOfOtherHosts = 0.3;
+constexpr double kOverbookedFrom = 0.7, kOverbookedAt = 1.5;
+constexpr double kPriceOfOverbooking = 0.8;  // in deadlines
+// Of the deadline. Without it some stood by across an ocean, and then missed most frames.
+constexpr double kFurthestStandby = 0.45;
+// A line that is younger than this may be of a guest who has been referred here.
+constexpr Duration kLooksFor = 1500ms;
+constexpr double kShareOfLookers = 0.3;
+constexpr Duration kWaryFor = 15s;
+constexpr double kWaryDownTo = 0.8;
+// Of what a camera pays for its host's stalls.
+constexpr double kViewersShareOfStalls = 0.7;
 // With fewer cameras than this on, what guests watch says little about what they will.
 constexpr size_t kTellingCameras = 6;
 // Of an open host, for a guest who can reach the others too. It is less than the way to the next town.
@@ -60,20 +76,21 @@ Rate copies_in(Rate need) { return need > kLargestSeat ? need - kUsualSeat : Rat
 }  // namespace
 
 // A guest's word counts only before it is taken in.
-Rate Guests::need_of(const Guest& guest) const {
+Rate Guests::need_at(const Guest& guest, double cost_factor) const {
   if (!guest.is_here()) return guest.stated_need;
   const size_t copies =
       std::clamp(context_.mesh.members().size() / kMembersForEachCopy, kCopiesOfACamera, kMostCopies);
   return camera_of(guest.intake) * static_cast<double>(copies) +
-         (guest.seat ? guest.seat->need() * cost_factor(guest) : Rate{});
+         (guest.seat ? guest.seat->need() * cost_factor : Rate{});
 }
 
 Rate Guests::watched_by(const Guest& guest) const {
   if (!guest.is_here()) return guest.stated_need;
-  return guest.seat ? guest.downlink.within_limit(guest.seat->need()) * cost_factor(guest) : Rate{};
+  if (!guest.seat) return std::min(guest.stated_need, kUsualSeat);
+  return guest.downlink.within_limit(guest.seat->need()) * cost_factor(guest);
 }
 
-Rate Guests::room() const { return room_in(context_.uplink.capacity_with_guests()); }
+Rate Guests::room() const { return room_in(capacity()); }
 
 Rate Guests::booking_of(const Guest& guest) const {
   const bool is_telling =
@@ -83,7 +100,12 @@ Rate Guests::booking_of(const Guest& guest) const {
 
 // Those who wait or have been removed are sent no media, so they need none of the room.
 Demand Guests::demand_of(const Guest& guest) const {
-  if (!guest.hosting) return {.standing_by = std::min(need_of(guest), kUsualSeat)};
+  if (!guest.hosting) {
+    const Rate seat = std::min(need_of(guest), kUsualSeat);
+    const Rate copies = std::min(copies_in(need_of(guest)), kMostCopiesOfAStandby) * kShareOfCameras;
+    return {.standing_by = seat + copies,
+            .looking = tick_.next() < guest.last_hop.since() + kLooksFor ? seat : Rate{}};
+  }
   if (!guest.is_here() || guest.is_local ||
       meeting_.standing(guest.hosting->pass.who) != meeting::Standing::admitted)
     return {};
@@ -97,11 +119,14 @@ Demand Guests::demand_of(const Guest& guest) const {
 Demand Guests::demand_without(const Guest* guest) const {
   if (!demand_) {
     demand_ = Demand{.booked = (context_.uplink.upload() - upload_) * kRelayingThatStays};
+    standing_by_.clear();
     if (const Member& self = context_.mesh.self(); self.camera)
       demand_->cameras = self.ceiling * kCopiesOfACamera;
     for (const auto& [id, each] : guests_) {
       if (each.seat) demand_->speech = std::max(demand_->speech, each.seat->speech());
       demand_->add(each.counted = demand_of(each));
+      if (!each.hosting)
+        standing_by_[each.stated_host] = standing_by_[each.stated_host] + each.counted.standing_by;
     }
   }
   return guest ? demand_->without(guest->counted) : *demand_;
@@ -109,10 +134,25 @@ Demand Guests::demand_without(const Guest* guest) const {
 
 // Cameras need room whether or not they are being watched large just now, but seldom all at once.
 double Guests::fullness_of(const Demand& demand) const {
-  const Rate line = context_.uplink.capacity_with_guests() * kUsable;
+  const Rate line = capacity() * kUsable;
   const double of_machine = context_.mesh.governor().health().thrift() * kFullnessOfAStrainedHost;
   return std::max({of_machine, demand.watched / most_for_seats(),
                    (demand.watched + demand.cameras * kShareOfCameras) / line});
+}
+
+// With that guest too. Guests who move do so in herds, by prices that are a round trip old. So a newcomer is
+// priced beside those who are looking with it, and as if a shortage ended only slowly.
+double Guests::fullness_for(const Guest& guest, Demand demand) const {
+  const Rate copies = copies_in(need_of(guest));
+  demand.cameras = demand.cameras + copies;
+  if (copies > Rate{}) return fullness_of(demand);
+  demand.watched = demand.watched + watched_by(guest);
+  if (guest.is_here()) return fullness_of(demand);
+  demand.watched = demand.watched + std::min(demand.looking * kShareOfLookers, room() * kMostForStandbys);
+  const Instant now = tick_.next();
+  const double lately =
+      now < short_at_ + kWaryFor ? std::lerp(1.0, kWaryDownTo, to_ms(now - short_at_) / to_ms(kWaryFor)) : 0;
+  return std::max(fullness_of(demand), lately);
 }
 
 size_t Guests::most_beside(const Guest& guest) const {
@@ -157,20 +197,31 @@ std::optional<Duration> Guests::price_for(const Guest& guest, meeting::Standing 
   if (!price) return std::nullopt;
   if (guest.is_in_pod) price = std::max(*price - kWorthStaying, Duration{});
   const bool is_kept = context_.mesh.self().reach <= Reach::open && !guest.open_only;
-  if (copies == Rate{}) demand.watched = demand.watched + watched_by(guest);
-  demand.cameras = demand.cameras + copies;
-  return *price + price_of_shortage(fullness_of(demand), guest.is_here(), context_.deadline) +
+  return *price + price_of_shortage(fullness_for(guest, demand), guest.is_here(), context_.deadline) +
          own_delay(guest) + price_of_remoteness(guest) + (is_kept ? kSurcharge : 0ms) +
          (meeting_.is_admitted() ? 0ms : kLastResort);
+}
+
+// By how full this node would be after a failure. A camera needs a near standby, and others make way for it.
+Duration Guests::standby_price_for(const Guest& guest) const {
+  if (guest.hosting || copies_in(need_of(guest)) > Rate{}) return 0ms;
+  Demand demand = demand_without(&guest);
+  const auto found = standing_by_.find(guest.stated_host);
+  const Rate all = demand.standing_by + guest.counted.standing_by;
+  const Rate together = found == standing_by_.end() ? Rate{} : found->second;
+  demand.watched = demand.watched + together + (all - together) * kShareOfOtherHosts;
+  const bool is_too_far = guest.downlink.rtt() > context_.deadline * kFurthestStandby;
+  const double overbooked = is_too_far ? 1 : ramp(fullness_of(demand), kOverbookedFrom, kOverbookedAt);
+  return from_ms(to_ms(context_.deadline) * kPriceOfOverbooking * overbooked);
 }
 
 // What this node's line adds to a frame's way beyond the guest's round trip, even while it is idle.
 Duration Guests::own_delay(const Guest& guest) const {
   const Rate copies = copies_in(need_of(guest));
-  const double stalls = copies > Rate{} ? context_.mesh.governor().health().waits().tail() : 0;
+  const double stalls =
+      context_.mesh.governor().health().waits().tail() * (copies > Rate{} ? 1 : kViewersShareOfStalls);
   return std::min(context_.mesh.hidden_queue().nearest_rtt() / 2, kLongestLastMile) +
-         context_.uplink.capacity_with_guests().time_for(kKeyFrameBytes +
-                                                         copies.bytes_in(kKeyFrameCopiesHold)) +
+         capacity().time_for(kKeyFrameBytes + copies.bytes_in(kKeyFrameCopiesHold)) +
          from_ms(to_ms(context_.deadline) * kPriceOfStalls * stalls);
 }
 
@@ -190,8 +241,8 @@ void Guests::refer_to_nearer(Instant now, GuestId id, Guest& guest) {
 }
 
 // Only as many as have to go, or they would all crowd the next host, and one in a tick unless tiles are being
-// lost. Those who can reach any host are asked first. A move would cost the viewers of one who sends, so it
-// is asked last, and only if it loses tiles.
+// lost. Those who can reach any host are asked first, and of those the ones with no links to lose. A move
+// would cost the viewers of one who sends, so it is asked last, and only if it loses tiles.
 void Guests::make_room(Instant now) {
   const Demand demand = demand_without(nullptr);
   Rate excess = demand.booked - room() * kCrowdedAbove;
@@ -199,7 +250,7 @@ void Guests::make_room(Instant now) {
   const bool is_crowded = excess > Rate{}, is_short = shortage > Rate{};
   const bool has_become_short = is_short && now > short_at_ + kShortageIsNewsAfter;
   if (is_short) short_at_ = now;
-  std::vector<std::tuple<bool, bool, Instant, GuestId>> candidates;
+  std::vector<std::tuple<bool, bool, bool, Instant, GuestId>> candidates;
   for (auto& [id, guest] : guests_) {
     if (admitted(guest) == nullptr || guest.is_local) continue;
     if (!is_crowded || has_become_short) guest.referrals.note_room();
@@ -209,11 +260,11 @@ void Guests::make_room(Instant now) {
     }
     const bool sends = is_source(*admitted(guest));
     if (guest.referrals.may_be_asked(now) && !(sends && guest.seat && guest.seat->held_back().empty()))
-      candidates.emplace_back(sends, guest.open_only, guest.referrals.asked_at(), id);
+      candidates.emplace_back(sends, guest.open_only, guest.is_linked, guest.referrals.asked_at(), id);
   }
   if (excess <= Rate{}) return;
   std::ranges::sort(candidates);
-  for (const auto& [sends, is_walled, asked_at, id] : candidates) {
+  for (const auto& [sends, is_walled, is_linked, asked_at, id] : candidates) {
     Guest& guest = guests_.at(id);
     guest.referrals.note_asked(now);
     // After a failure the nearest are as crowded, so one who is losing tiles is shown more, and further ones.

@@ -36,11 +36,11 @@ constexpr Duration kTimingGap = 23ms;  // which keeps in step with no camera
 void Guests::begin_probes(Instant now) {
   if (context_.proves_deadline || context_.mesh.governor().lateness() > kMostLateness) return;
   for (auto& [id, guest] : guests_) begin_uplink_probe(now, guest);
-  const Rate capacity = context_.uplink.capacity_with_guests();
+  const Rate capacity = this->capacity();
   Rate spare =
       std::max((capacity - context_.uplink.upload()) * kShareOfSpareUpload, capacity * kLeastShareOfLine);
   const Rate most = spare, each = std::min(spare, LineProbe::kUsualLoad);
-  if (each < kLeastWorthSending) return;
+  if (each < kLeastWorthSending || dispatch_.stands(now)) return;
   std::vector<std::tuple<bool, Duration, GuestId>> waiting;
   for (auto& [id, guest] : guests_) {
     const LineProbe& probe = guest.last_hop.probe();

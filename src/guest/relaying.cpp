@@ -45,8 +45,10 @@ void Guests::measure_pods() {
   double watched = 0, sent = 0;
   for (auto& [id, guest] : guests_) {
     guest.is_in_pod = pods_->pod_of(id).has_value();
-    watched += static_cast<double>(std::exchange(guest.watched_bytes, 0));
-    sent += static_cast<double>(std::exchange(guest.pod_bytes, 0));
+    guest.is_linked = pods_->is_linked(id);
+    const double counts = guest.is_linked ? 1 : 0;
+    watched += counts * static_cast<double>(std::exchange(guest.watched_bytes, 0));
+    sent += counts * static_cast<double>(std::exchange(guest.pod_bytes, 0));
   }
   pods_watched_ += (watched - pods_watched_) * kBlend;
   pods_sent_ += (sent * kMargin - pods_sent_) * kBlend;
@@ -54,6 +56,10 @@ void Guests::measure_pods() {
 
 double Guests::cost_factor(const Guest& guest) const {
   return guest.is_in_pod && pods_sent_ < pods_watched_ ? std::max(pods_sent_ / pods_watched_, kLeastCost) : 1;
+}
+
+double Guests::present_cost_factor(const Guest& guest) const {
+  return guest.is_linked ? cost_factor(guest) : 1;
 }
 
 void Guests::send_pods_output(Instant now) {

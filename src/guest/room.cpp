@@ -46,12 +46,14 @@ Rate fair_share(std::vector<Rate> needs, Rate room) {
 
 void Demand::add(const Demand& part) {
   *this = {seats + part.seats,     booked + part.booked,   speech,
-           watched + part.watched, cameras + part.cameras, standing_by + part.standing_by};
+           watched + part.watched, cameras + part.cameras, standing_by + part.standing_by,
+           looking + part.looking};
 }
 
 Demand Demand::without(const Demand& part) const {
   return {seats - part.seats,     booked - part.booked,   speech,
-          watched - part.watched, cameras - part.cameras, standing_by - part.standing_by};
+          watched - part.watched, cameras - part.cameras, standing_by - part.standing_by,
+          looking - part.looking};
 }
 
 std::optional<Duration> price_of(const Demand& demand, Rate room, Duration deadline) {

@@ -32,6 +32,7 @@ struct Demand {
   Rate watched{};      // by all, as it is
   Rate cameras{};      // for the copies of theirs, and of the host's own
   Rate standing_by{};  // the seats of those who only keep it ready
+  Rate looking{};      // those of them that have only just been dialled
 
   // These two leave the speech as it is.
   void add(const Demand& part);

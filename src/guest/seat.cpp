@@ -1,5 +1,7 @@
 #include "guest/seat.h"
 
+#include "base/algorithms.h"
+
 namespace tidemesh::guest {
 namespace {
 
@@ -24,8 +26,15 @@ std::optional<StreamId> Seat::fallback_for(StreamId stream) const {
   return mesh_.participant(run_of(stream))->thumbnail ? std::optional{other_size(stream)} : std::nullopt;
 }
 
-std::vector<StreamId> Seat::fit(Instant now, Rate allowed, const CostOf& cost_of) {
+bool Seat::may_shrink(StreamId video) const {
+  return track_of(video) == Track::video && contains(wishes(), video) && fallback_for(video);
+}
+
+std::vector<StreamId> Seat::fit(Instant now, Rate allowed, const CostOf& cost_of, const IsShrunk& is_shrunk) {
   std::vector<StreamId> wishes = list_.streams();
+  for (StreamId& wish : wishes) {
+    if (track_of(wish) == Track::video && is_shrunk(wish)) wish = fallback_for(wish).value_or(wish);
+  }
   const auto first = std::ranges::find_if(wishes, is_picture);
   if (const auto large = std::ranges::find(wishes, Track::video, track_of); large != wishes.end())
     std::rotate(first, large, large + 1);

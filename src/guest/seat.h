@@ -7,6 +7,8 @@ namespace tidemesh::guest {
 
 // What it takes to send a stream to one guest, with all headers.
 using CostOf = std::function<Rate(StreamId)>;
+// Whether the host has room only for that video's thumbnail.
+using IsShrunk = std::function<bool(StreamId)>;
 
 // What one guest watches, and how much of that it is sent. Small tiles go first, from the end of its list.
 // Its first large picture goes last, and speech never.
@@ -24,7 +26,9 @@ class Seat {
   Rate speech() const { return speech_; }
 
   // Returns the streams that it can have for that much, most important first.
-  std::vector<StreamId> fit(Instant now, Rate allowed, const CostOf& cost_of);
+  std::vector<StreamId> fit(Instant now, Rate allowed, const CostOf& cost_of, const IsShrunk& is_shrunk);
+  // It watches that video, and could be sent its thumbnail instead.
+  bool may_shrink(StreamId video) const;
   // Those that it wants and has in no size.
   const std::vector<StreamId>& held_back() const { return held_back_; }
 

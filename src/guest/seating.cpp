@@ -61,7 +61,7 @@ void Guests::report(Instant now, GuestId id, const LineReport& report) {
     guest.downlink.add(now, report, deadline_of(guest));
   }
   guest.last_hop.add(now, report, context_.mesh.wall_leads());
-  const double load = context_.uplink.upload() / context_.uplink.capacity_with_guests();
+  const double load = context_.uplink.upload() / capacity();
   guest.bundler.set_thrift(std::clamp((load - kThriftyFrom) / (kThriftyAt - kThriftyFrom), 0.0, 1.0));
   guest.bundler.note_line(guest.downlink.rtt().value_or(0ms), report);
   if (report.least_rtt)
@@ -128,20 +128,19 @@ bool Guests::refresh(Instant now) {
   forget_streams_that_changed_hands();
   review_pods(now);
   const CostOf cost_of = std::bind_front(&Guests::rate_of, this);
-  std::vector<Rate> needs;
   for (auto& [id, guest] : guests_) {
-    if (!is_served(guest)) continue;
-    guest.seat->refresh(cost_of);
-    needs.push_back(guest.downlink.within_limit(guest.seat->need()) * cost_factor(guest));
+    if (is_served(guest)) guest.seat->refresh(cost_of);
   }
-  const Rate share = fair_share(std::move(needs), most_for_seats());
+  const auto [share, new_share] = share_out(now);
+  const auto is_shrunk = [this](StreamId video) { return shrunk_.contains(video); };
   std::map<StreamId, size_t> ranks;
   for (auto& [id, guest] : guests_) {
     std::vector<StreamId> fitting;
     // Were shares alike, a host that lacks one tile would take one from every guest.
-    const Rate own_share =
-        share * (1 / cost_factor(guest)) + kUsualThumbnail * std::fmod(id * std::numbers::phi, 1.0);
-    if (is_served(guest)) fitting = guest.seat->fit(now, guest.downlink.within_limit(own_share), cost_of);
+    const Rate own_share = (is_new(now, guest) ? new_share : share) * (1 / present_cost_factor(guest)) +
+                           kUsualThumbnail * std::fmod(id * std::numbers::phi, 1.0);
+    if (is_served(guest))
+      fitting = guest.seat->fit(now, guest.downlink.within_limit(own_share), cost_of, is_shrunk);
     size_t rank = 0;
     for (const StreamId stream : take_streams(now, guest, std::move(fitting))) {
       size_t& best = ranks.try_emplace(stream, rank).first->second;

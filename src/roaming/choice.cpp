@@ -118,7 +118,7 @@ void Choice::review(Instant now, Line& line) {
   // A node that leaves has no room, and then falls silent. It may soon be back at the same door.
   if (line.answers() && !line.is_alive() && !line.has_room() && &line != host_) close(line);
   Known& known = door_of(line);
-  known.cost = line.is_alive() ? line.cost() : kNoRoom;
+  known.cost = line.is_alive() ? line.cost_as_standby() : kNoRoom;
   if (!line.answers()) return;
   known.rtt = line.rtt;
   known.distrusted = line.trust == Trust::distrusted;
@@ -155,11 +155,14 @@ std::vector<Line*> Choice::candidates() {
   std::vector<Line*> found = others();
   std::erase_if(found, [](const Line* line) { return !line->is_trusted(); });
   std::ranges::sort(found, {}, [&](const Line* line) {
-    const bool is_referred = ticked_at_ < door_of(*line).referred_at + kReferralLasts;
-    return std::tuple{-rank(*line), is_beside_host(line->network) && !is_referred, line->cost(), line->door};
+    const bool is_standby = host_ && (!is_referred(*line) || !host_->is_alive());
+    return std::tuple{-rank(*line), is_standby && is_beside_host(line->network),
+                      is_standby ? line->cost_as_standby() : line->cost(), line->door};
   });
   return found;
 }
+
+bool Choice::is_referred(const Line& line) { return ticked_at_ < door_of(line).referred_at + kReferralLasts; }
 
 int Choice::rank(const Line& line) const { return will_do(line) ? 2 - (line.trust == Trust::doubted) : 0; }
 
@@ -171,10 +174,13 @@ bool Choice::is_stranded(const Line& line) const {
 // A guest that only watches keeps one other. Any other keeps two that have room, or one to be refused by.
 void Choice::prune() {
   std::vector<Line*> kept = candidates();
+  // A node that it may move to is not always one that it could fail over to.
+  const auto cheapest = std::ranges::min_element(kept, {}, &Line::cost_as_standby);
+  const Line* standby = !kept.empty() && kept.front()->standby_price > 0ms ? *cheapest : nullptr;
   kept.resize(std::min<size_t>(
       kept.size(), (!host_ || situation_.is_sending) && kept.size() > 1 && kept[1]->has_room() ? 2 : 1));
   for (Line* line : others()) {
-    if (std::ranges::count(kept, line) == 0 && !line->is_needed) close(*line);
+    if (std::ranges::count(kept, line) == 0 && line != standby && !line->is_needed) close(*line);
   }
 }
 

@@ -52,6 +52,7 @@ class Choice {
   void compare_company();
   std::vector<Line*> others();
   std::vector<Line*> candidates();
+  bool is_referred(const Line& line);
   int rank(const Line& line) const;
   bool will_do(const Line& line) const { return line.has_room() && !is_stranded(line); }
   bool is_stranded(const Line& line) const;
@@ -121,9 +122,11 @@ class Choice {
 
   uint32_t most_reached_ = 0;
   bool host_is_cut_off_ = false;
-  int tries_left_ = 0;      // of the search that that began
-  int dialled_ = 0;         // since it last lost a host
-  int standbys_tried_ = 0;  // since it took this host
+  int tries_left_ = 0;        // of the search that that began
+  int dialled_ = 0;           // since it last lost a host
+  int standbys_tried_ = 0;    // since it took this host
+  int overbooked_tries_ = 0;  // likewise, in place of a standby that too many others have
+  Instant overbooked_try_at_ = kLongAgo;
   size_t visited_in_round_ = 0;
   Instant last_dial_at_ = kLongAgo;
   bool is_speaking_ = false;

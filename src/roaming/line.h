@@ -25,6 +25,7 @@ struct Line : Reading {
   bool has_room() const { return answers() && price; }
   // A guest takes the host where this is least.
   Duration cost() const { return has_room() ? rtt + *price : kNoRoom; }
+  Duration cost_as_standby() const { return has_room() ? cost() + standby_price : kNoRoom; }
 
   uint32_t network;
   bool behind_nat;

@@ -140,7 +140,7 @@ void Choice::move_to(Instant now, Line* line) {
   moved_at_ = now;
   first_hosted_at_ = std::min(first_hosted_at_, now);
   refusals_.clear();
-  standbys_tried_ = 0;
+  standbys_tried_ = overbooked_tries_ = 0;
   refused_ = host_is_cut_off_ = false;
   tries_left_ = line && line->lacking ? kTriesWhenCutOff : 0;
   wait_until_ = nearer_since_ = kNever;

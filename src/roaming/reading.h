@@ -41,6 +41,7 @@ struct Reading {
   Trust trust = Trust::trusted;
   bool is_needed = false;    // as a witness
   bool has_defended = true;  // it has answered a summons
+  Duration standby_price{};  // more, where so many stand by that a failure would overfill it
 };
 
 struct Command {

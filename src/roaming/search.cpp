@@ -1,4 +1,5 @@
 #include <algorithm>
+#include <cmath>
 #include <tuple>
 
 #include "roaming/choice.h"
@@ -25,6 +26,10 @@ constexpr Duration kRttForEachTry = 1ms;
 // Beyond the host's round trip, with a usual price of 20 ms.
 constexpr Duration kStandbyWithin = 35ms;
 constexpr int kTriesForANearStandby = 5;  // one a second
+// In a meeting that no standby could save, the search slows from a try a second to one a minute.
+constexpr Duration kOverbookedAbove = 20ms;
+constexpr double kTriesSlowBy = 1.5;
+constexpr int kMostSlowings = 10;
 // A guest goes back to a door of the link this often, and less often in proportion beyond so many members.
 constexpr size_t kVisitRounds = 200;
 constexpr size_t kMembersForVisits = 250;
@@ -52,8 +57,11 @@ void Choice::dial_more(Instant now) {
   const auto is_near = [&](const Line* line) {
     return stands_by(line) && line->least_rtt + *line->price < host_->least_rtt + kStandbyWithin;
   };
+  const auto is_overbooked = [](const Line* line) { return line->standby_price > kOverbookedAbove; };
+  const bool looks_further = !situation_.is_thin && now >= overbooked_try_at_ && !answering.empty() &&
+                             std::ranges::all_of(answering, is_overbooked);
   const bool has_standby =
-      host_ && tries_left_ == 0 &&
+      host_ && tries_left_ == 0 && !looks_further &&
       (standbys_tried_ >= kTriesForANearStandby || situation_.is_thin ||
        std::ranges::any_of(answering, is_near)) &&
       std::ranges::count_if(answering, stands_by) >= standbys_wanted &&
@@ -91,6 +99,9 @@ void Choice::dial_more(Instant now) {
   for (Known* door : doors_to_dial(now, has_standby, is_far)) {
     ++dialled_;
     ++standbys_tried_;
+    if (looks_further)
+      overbooked_try_at_ =
+          now + from_seconds(std::pow(kTriesSlowBy, std::min(overbooked_tries_++, kMostSlowings)));
     tries_left_ = std::max(tries_left_ - 1, 0);
     dial(now, *door);
     if (!hurry || !has_place()) break;

@@ -47,6 +47,28 @@ TEST(AGuestsSearch, GoesOnUntilItsStandbyIsNearToo) {
   EXPECT_EQ(open, (std::set<DoorId>{0, 2}));
 }
 
+TEST(AGuestsSearch, LeavesANearStandbyThatAFailureWouldOverfill) {
+  Choice choice{150ms, 1};
+  const std::array<Duration, 3> rtts{20ms, 22ms, 45ms}, standby_prices{0ms, 60ms, 0ms};
+  for (const DoorId id : {0, 1}) choice.add_links_door({id, id, id});
+
+  std::set<DoorId> open;
+  for (Instant now{}; now < Instant{15s}; now += Choice::kTick) {
+    if (now == Instant{4s}) choice.learn(0, std::array{Door{2, 2, 2}});
+    std::vector<Reading> readings;
+    for (const DoorId id : open) {
+      readings.push_back({id, Reading::Stage::answers, now, now, id, id, rtts[id], 15ms, 3});
+      readings.back().standby_price = standby_prices[id];
+    }
+    for (const auto [kind, id] : choice.tick(now, readings, {})) {
+      if (kind == Command::Kind::dial) open.insert(id);
+      if (kind == Command::Kind::close) open.erase(id);
+      ASSERT_TRUE(kind != Command::Kind::move || id == 0);
+    }
+  }
+  EXPECT_EQ(open, (std::set<DoorId>{0, 2}));
+}
+
 // A guest who sends has the first of two nodes for its host, and is told of the second at `told_at`.
 bool sender_moves(std::array<Duration, 2> rtts, Duration told_at) {
   Choice choice{150ms, 1};

@@ -31,13 +31,13 @@ std::vector<Door> given_doors() {
 std::vector<Reading> given_readings() {
   std::vector<Reading> readings;
   for (const auto& [door, stage, answered_at, received_at, run, key, rtt, price, reached, cut_off, lacking,
-                    trust, is_needed, has_defended] : given_rows<14>()) {
+                    trust, is_needed, has_defended, standby_price] : given_rows<15>()) {
     readings.push_back({whole(door), static_cast<Reading::Stage>(whole(stage)), Instant{from_ms(answered_at)},
                         Instant{from_ms(received_at)}, whole(run), static_cast<uint64_t>(key),
                         from_ms(std::isfinite(rtt) ? rtt : 0),
                         std::isfinite(price) ? std::optional{from_ms(price)} : std::nullopt, whole(reached),
                         cut_off != 0, lacking != 0, static_cast<Reading::Trust>(whole(trust)), is_needed != 0,
-                        has_defended != 0});
+                        has_defended != 0, from_ms(standby_price)});
   }
   return readings;
 }

@@ -50,6 +50,8 @@ class Host {
   // while the host `is_short`.
   void review(Instant now, std::span<const Seated> seated, bool is_short);
   std::optional<PodId> pod_of(GuestId id) const;
+  // To most of the relays in its pod.
+  bool is_linked(GuestId id) const;
 
   // What is handed to a line now waits so long in this node. Call it whenever that has grown. No copy is then
   // taken for lost that may only have been held up here: its repair would lengthen the same queue.

@@ -56,6 +56,19 @@ std::optional<PodId> Host::pod_of(GuestId id) const {
   return found == guests_.end() ? std::nullopt : found->second.pod;
 }
 
+bool Host::is_linked(GuestId id) const {
+  const auto found = guests_.find(id);
+  if (found == guests_.end() || !found->second.pod) return false;
+  const Guest& guest = found->second;
+  int relays = 0, linked = 0;
+  for (const Guest* other : pods_[*guest.pod]) {
+    if (other == nullptr || other == &guest || !other->relays() || !other->has_been_linked) continue;
+    ++relays;
+    linked += guest.ways[other->place].is_open;
+  }
+  return 2 * linked > relays;
+}
+
 void Host::review(Instant now, std::span<const Seated> seated, bool is_short) {
   review_lines(now);
   for (auto& [id, guest] : guests_) {

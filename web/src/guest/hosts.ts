@@ -29,10 +29,11 @@ export interface Candidate extends Witness {
   readonly closed: boolean;
   readonly rttMs: number;
   readonly priceMs: number;
+  readonly standbyPriceMs?: number;
   readonly needKbps: number;
   readonly mostQueue?: { ms: number; at: number };
   greet(openOnly: boolean): void;
-  ping(needKbps: number, mostQueuesMs: number[]): void;
+  ping(needKbps: number, mostQueuesMs: number[], hostRun?: number): void;
   restart(door: Door): void;
   close(): void;
 }
@@ -148,7 +149,7 @@ export class Hosts<Line extends Candidate> {
         const fresh = queues
           .filter(({ at }) => performance.now() < at + PONG_IS_FRESH_MS)
           .map(({ ms }) => ms);
-        return line?.ping(this.host?.needKbps ?? 0, fresh);
+        return line?.ping(this.host?.needKbps ?? 0, fresh, this.host?.greeting?.hostRun);
       }
       case "greet":
         return line?.greet(openOnly);
@@ -190,7 +191,7 @@ export class Hosts<Line extends Candidate> {
 
   /** The rest of a roaming::Reading. */
   private read(line: Line | null): (number | boolean)[] {
-    if (!line?.answers) return Array(12).fill(0);
+    if (!line?.answers) return Array(13).fill(0);
     const { witnesses } = this;
     const { reached, cutOff, lacking } = line.company;
     const trust = witnesses.distrusts(line)
@@ -202,6 +203,7 @@ export class Hosts<Line extends Candidate> {
       ...[line.heardAt, line.receivedAt, line.greeting!.hostRun, parseInt(line.key.slice(0, 13), 16)],
       ...[line.rttMs, line.priceMs, reached, cutOff, lacking],
       ...[trust, witnesses.needs(line), this.summoned.has(line) && witnesses.summon(line)],
+      line.standbyPriceMs ?? 0,
     ];
   }
 

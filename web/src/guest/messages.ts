@@ -19,10 +19,11 @@ export const ask = {
   hello: (proof: Uint8Array, openOnly: boolean) => concat([u8(0), proof, u8(VERSION), u8(Number(openOnly))]),
   /** Only to find out that a node is of 0.2.0, which answers no other. */
   earliestHello: (proof: Uint8Array) => concat([u8(0), proof]),
-  ping(number: number, needKbps: number, wallMs: number, mostQueuesMs: number[]) {
+  ping(number: number, needKbps: number, wallMs: number, mostQueuesMs: number[], hostRun?: number) {
     const wall = [u32(Math.floor(wallMs / 1000)), u32((wallMs % 1000) * 1000)];
     const queue = u8(Math.ceil(Math.min(ANY_QUEUE_MS, ...mostQueuesMs)));
-    return concat([u8(1), u32(number), u32(needKbps).subarray(0, 2), ...wall, queue]);
+    const host = hostRun === undefined ? [] : [u32(hostRun)];
+    return concat([u8(1), u32(number), u32(needKbps).subarray(0, 2), ...wall, queue, ...host]);
   },
   arrive: (pass: Uint8Array, proof: Uint8Array) => concat([u8(2), pass, proof]),
   submit: (entry: Uint8Array) => concat([u8(3), entry]),
@@ -99,6 +100,7 @@ export type Told =
       priceMs: number;
       needKbps: number | null;
       least: Ways;
+      standbyPriceMs: number;
       took: WallTiming;
     }
   | { type: "refer"; doors: Door[] }
@@ -147,6 +149,7 @@ export function readTold(bytes: Bytes): Told | null {
         priceMs: from.empty ? Infinity : from.u32() / 1000,
         needKbps: from.empty ? null : from.u16(),
         least: from.empty ? NO_WAYS : { up: from.u32() / 1000, down: from.u32() / 1000 },
+        standbyPriceMs: from.empty ? 0 : from.u8(),
         took: from.empty ? NO_WITNESS : { least: from.u32() / 1000, most: from.u32() / 1000 },
       };
     case 2:
@@ -179,7 +182,12 @@ export function readTold(bytes: Bytes): Told | null {
     case 11:
       return {
         type: "drawKey",
-        draw: { number: from.varint(), leadMs: from.u32() / 1000, audience: from.varint(), barriers: from.bytes() },
+        draw: {
+          number: from.varint(),
+          leadMs: from.u32() / 1000,
+          audience: from.varint(),
+          barriers: from.bytes(),
+        },
       };
     case 12:
       return { type: "sourceKey", source: from.id(), key: from.bytes() as Bytes };
