@@ -94,7 +94,9 @@ const unsaved: Partial<Choices> = {};
 
 export function recall<Key extends keyof Choices>(key: Key): Choices[Key] | undefined {
   try {
-    return key in unsaved ? unsaved[key] : JSON.parse(storeOf(key).getItem(key) ?? "");
+    if (key in unsaved) return unsaved[key];
+    const saved = storeOf(key).getItem(key);
+    return saved === null ? undefined : JSON.parse(saved);
   } catch {
     return undefined;
   }

@@ -9,9 +9,16 @@ import { type FromMember, Member, type ToMember } from "./pod/member";
 import { SleepWatch } from "./sleep_watch";
 
 const TALLY_MS = 100;
-// Each message wakes the page's thread, and that a decoder's. So thumbnails go together, unless one is short of time.
-const GATHERS_MS = 20;
-const HURRIES_WITHIN_MS = 3 * GATHERS_MS;
+// Each message wakes the page's thread, and that its decoders'. So thumbnails wait for the next news of the host,
+// which comes about every 20 ms, unless one is short of time.
+const GATHERS_MS = 30;
+const HURRIES_WITHIN_MS = 60;
+
+export interface Received {
+  line: number;
+  at: number;
+  relayedBytes: number;
+}
 
 export type ToDecoder =
   | { type: "start"; at: number; terms: Terms }
@@ -22,9 +29,8 @@ export type ToDecoder =
   | { type: "pod"; at: number; line: number; told: ToMember };
 
 export type FromDecoder =
-  | { type: "frames"; frames: Frame[] }
+  | { type: "frames"; frames: Frame[]; received?: Received }
   | { type: "tallies"; tallies: Map<string, Tally>; forged: number; takesChannels: boolean }
-  | { type: "received"; line: number; at: number; relayedBytes: number }
   | { type: "pod"; line: number; told: FromMember };
 
 const takesChannels = "RTCDataChannel" in globalThis;
@@ -32,27 +38,28 @@ const takesChannels = "RTCDataChannel" in globalThis;
 const tell = (message: FromDecoder): void => postMessage(message);
 
 const clock = new ThreadClock();
+let sleep: SleepWatch;
 let speech: MessagePort | undefined;
 
 const gathered: Frame[] = [];
 let gathering: ReturnType<typeof setTimeout> | undefined;
 
-function passGathered(): void {
+function passGathered(received?: Received): void {
   clearTimeout(gathering);
-  tell({ type: "frames", frames: gathered.splice(0) });
+  tell({ type: "frames", frames: gathered.splice(0), received });
 }
 
-function pass(frame: Frame, sleep: SleepWatch): void {
+function pass(frame: Frame): void {
   sleep.note(clock.read());
   if (frame.track === "speech") return sleep.isStale(frame) ? undefined : speech?.postMessage(frame);
   gathered.push(frame);
   if (frame.track === "video" || frame.playBy - clock.now() < HURRIES_WITHIN_MS) passGathered();
-  else if (gathered.length === 1) gathering = setTimeout(passGathered, GATHERS_MS);
+  else if (gathered.length === 1) gathering = setTimeout(() => passGathered(), GATHERS_MS);
 }
 
 async function start(terms: Terms): Promise<Decoder> {
-  const sleep = new SleepWatch(terms.deadlineMs, clock.read());
-  const decoder = await Decoder.start(terms, clock.now, (frame) => pass(frame, sleep));
+  sleep = new SleepWatch(terms.deadlineMs, clock.read());
+  const decoder = await Decoder.start(terms, clock.now, pass);
   setInterval(
     () => tell({ type: "tallies", tallies: decoder.takeTallies(), forged: decoder.forged, takesChannels }),
     TALLY_MS,
@@ -65,8 +72,10 @@ let started: Promise<Decoder>;
 const feeds = new Map<number, Feed>();
 
 function tellFeed(decoder: Decoder, line: number, message: ToFeed): void {
-  const received = (at: number, relayedBytes: number): void =>
-    tell({ type: "received", line, at, relayedBytes });
+  const received = (at: number, relayedBytes: number): void => {
+    sleep.note(clock.read());
+    passGathered({ line, at, relayedBytes });
+  };
   if (!feeds.has(line)) feeds.set(line, new Feed(decoder, line, clock, received));
   feeds.get(line)!.handle(message);
   if (message.type === "end") feeds.delete(line);

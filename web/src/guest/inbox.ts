@@ -40,10 +40,10 @@ export class Inbox {
     const sleep = new SleepWatch(deadlineMs, readClocks());
     this.worker.onmessage = ({ data }: MessageEvent<FromDecoder>) => {
       sleep.note(readClocks());
-      if (data.type === "frames") return data.frames.forEach((each) => !sleep.isStale(each) && play(each));
-      if (data.type === "received") {
-        const line = this.feeding.get(data.line);
-        return line && this.received.raise({ ...data, line });
+      if (data.type === "frames") {
+        const line = data.received && this.feeding.get(data.received.line);
+        if (line) this.received.raise({ ...data.received!, line });
+        return data.frames.forEach((each) => !sleep.isStale(each) && play(each));
       }
       if (data.type === "pod") return this.pods.get(data.line)?.(data.told);
       [this.forged, this.takesChannels] = [data.forged, data.takesChannels];
