@@ -13,7 +13,7 @@ import type { Page } from "playwright-core";
 import puppeteer from "puppeteer-core";
 import { shoot } from "../test/harness/cameras";
 import { openFirefox } from "../test/harness/firefox";
-import { startGallery } from "../test/harness/gallery";
+import { CAMERAS, startGallery } from "../test/harness/gallery";
 import { invitationOf, LOSE_2_PERCENT, spoilNetwork, startMember } from "../test/harness/guests";
 import { stop } from "../test/harness/nodes";
 import type { Owner } from "../test/harness/patience";
@@ -119,7 +119,9 @@ await owning(async (owner) => {
   await confine(process.pid, CORES.slice(0, -2));
   await spoilNetwork(owner, LOSE_2_PERCENT);
   const reels = { video: await shoot("640x360", 30, 400), thumbnail: await shoot("320x180", 15, 60) };
-  const { link, offices, sources } = await startGallery(owner, reels, 150);
+  // The first camera is the talker's, which a page would send sharp.
+  const sharp = { ...reels, video: await shoot("1280x720", 30, 400, "vp9") };
+  const { link, offices, sources } = await startGallery(owner, reels, 150, CAMERAS, sharp);
   const talker = spawn("./run", ["bench/talker.ts", sources[0]!.socket], { stdio: "inherit" });
   owner.after(() => stop(talker));
   // In a real meeting the silent cameras are on other computers, and never keep the voice from a core.

@@ -187,3 +187,17 @@ test("a screen is taken for a clip only while it has both moved and sounded", ()
     [true, false, false, true, false],
   );
 });
+
+test("a key frame that is too large costs a sharp picture its variable rate before any lines", () => {
+  const size = Object.assign(new SizeChoice(() => 0), { frameBytes: 12_000 });
+  const chosen = () => [size.choose(400, PIXELS.sharp), size.variesRate];
+  assert.deepEqual(chosen(), [PIXELS.sharp, true]);
+  assert.ok(!size.allowsKeyFrame(PIXELS.sharp, 18_000, true));
+  assert.deepEqual(chosen(), [PIXELS.sharp, false]);
+  assert.ok(size.allowsKeyFrame(PIXELS.sharp, 10_000, false));
+  size.frameBytes = 30_000;
+  assert.deepEqual(chosen(), [PIXELS.sharp, true]);
+  assert.ok(!size.allowsKeyFrame(PIXELS.sharp, 31_000, true));
+  assert.ok(!size.allowsKeyFrame(PIXELS.sharp, 31_000, false));
+  assert.deepEqual(chosen(), [PIXELS.full, false]);
+});

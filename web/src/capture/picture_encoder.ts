@@ -2,7 +2,7 @@ import type { OwnFrame, Size } from "../node/model";
 import { VP9 } from "../play/codec_name";
 import type { Layers } from "./layers";
 import { bytesOf } from "./read_track";
-import { Cadence, fit, Overspend, PIXELS } from "./video_plan";
+import { Cadence, fit, Overspend } from "./video_plan";
 
 // Viewers ask for key frames. These few more serve a recorder that does not.
 const KEY_FRAME_EVERY_MS = 10_000;
@@ -19,7 +19,7 @@ const BY_VP8 = [
   { codec: "vp8", ...LAYERED },
   { codec: "vp8", hardwareAcceleration: "no-preference" },
 ] as const;
-// VP9 gains 0.9 dB, and encodes 720 lines on two thirds of the processor. Thumbnails are decoded forty at a time,
+// VP9 gains up to 0.9 dB, and encodes 720 lines on two thirds of the processor. Thumbnails are decoded forty at a time,
 // which VP8 does for less. See journal/sharp-speaker.md.
 const WAYS = { video: [{ codec: VP9, ...LAYERED }, ...BY_VP8], thumbnail: BY_VP8 } as const;
 
@@ -30,6 +30,7 @@ interface Awaited {
   givenAt: number;
   keyFrame: boolean;
   pixels: number;
+  varies: boolean;
 }
 
 /** Is told how the encoder fares with pictures of so many pixels. */
@@ -37,7 +38,9 @@ export interface EncoderWatcher {
   /** `taken` is false for one that it had no time for. */
   noteTaken(pixels: number, taken: boolean): void;
   /** If not, the frame is not sent, and the next picture makes a key frame. */
-  allowsKeyFrame(pixels: number, bytes: number): boolean;
+  allowsKeyFrame(pixels: number, bytes: number, varies: boolean): boolean;
+  /** Whether pictures are to be encoded at a variable rate. */
+  readonly variesRate: boolean;
 }
 
 /** Encodes one size of a camera, in three temporal layers. */
@@ -90,6 +93,7 @@ export class PictureEncoder {
     if (this.targetKbps === 0 || this.failed || this.overspend.tooMuch(capturedAt)) return;
     const [encoder, now] = [this.encoderFor(picture), performance.now()];
     const pixels = this.config!.width * this.config!.height;
+    const varies = this.config!.bitrateMode === "variable";
     const inHand = this.awaited.filter(({ givenAt }) => now - givenAt < DROPPED_AFTER_MS).length;
     const hasTime = inHand <= MAX_BACKLOG && encoder.encodeQueueSize < MAX_BACKLOG;
     this.watcher?.noteTaken(pixels, hasTime);
@@ -100,7 +104,7 @@ export class PictureEncoder {
     // was skipped to save them.
     const timestamp = (this.timestamp += duration);
     const stamped = new VideoFrame(picture, { timestamp, duration });
-    this.awaited.push({ timestamp, capturedAt, givenAt: now, keyFrame, pixels });
+    this.awaited.push({ timestamp, capturedAt, givenAt: now, keyFrame, pixels, varies });
     if (this.awaited.length > MAX_AWAITED && this.awaited.shift()!.keyFrame) this.requestKeyFrame();
     try {
       encoder.encode(stamped, { keyFrame });
@@ -113,6 +117,8 @@ export class PictureEncoder {
   }
 
   private encoderFor(picture: VideoFrame): VideoEncoder {
+    const bitrateMode = this.watcher?.variesRate ? "variable" : "constant";
+    if (bitrateMode !== this.config?.bitrateMode) this.stop();
     if (this.encoder?.state !== "configured") {
       this.encoder = new VideoEncoder({
         output: (chunk, metadata) => this.emit(chunk, metadata?.svc?.temporalLayerId ?? 0),
@@ -128,8 +134,6 @@ export class PictureEncoder {
     const resized = width !== this.config?.width || height !== this.config.height;
     if (resized) this.requestKeyFrame();
     if (resized || bitrate !== this.config?.bitrate || this.fps !== this.config.framerate) {
-      // A variable rate gains that 0.9 dB at 720 lines. Its key frames are twice as large, so smaller sizes do without.
-      const bitrateMode = this.pixels > PIXELS.full ? "variable" : "constant";
       const rate = { bitrate, bitrateMode, framerate: this.fps, latencyMode: "realtime" } as const;
       this.config = { width, height, ...rate, ...WAYS[this.size][this.way]! };
       this.encoder.configure(this.config);
@@ -143,7 +147,7 @@ export class PictureEncoder {
     const [picture, key] = [done.at(-1), chunk.type === "key"];
     if (key || !picture)
       this.lacksKeyFrame =
-        !picture || this.watcher?.allowsKeyFrame(picture.pixels, chunk.byteLength) === false;
+        !picture || this.watcher?.allowsKeyFrame(picture.pixels, chunk.byteLength, picture.varies) === false;
     if (this.targetKbps === 0) return void (this.lacksKeyFrame = true);
     const isOwed = this.lacksKeyFrame || (!key && done.some(({ keyFrame }) => keyFrame));
     if (isOwed && !this.awaited.some(({ keyFrame }) => keyFrame)) this.requestKeyFrame();

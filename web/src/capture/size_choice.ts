@@ -19,15 +19,22 @@ export class SizeChoice implements EncoderWatcher {
   frameBytes = 0;
   private chosen = PIXELS.full;
   private barred = { abovePixels: Infinity, until: -Infinity };
+  /** Of the last key frame at a variable rate that was too large. */
+  private refusedBytes = 0;
   private pictures = { given: 0, skipped: 0 };
 
   constructor(private readonly now = () => performance.now()) {}
 
+  /** That gains 0.9 dB at 720 lines, and makes key frames nearly twice as large. So it is the first thing to go. */
+  get variesRate(): boolean {
+    return this.chosen > PIXELS.full && this.fits(this.refusedBytes);
+  }
+
   choose(targetKbps: number, wantedPixels: number): number {
     const most = Math.min(wantedPixels, this.now() < this.barred.until ? this.barred.abovePixels : Infinity);
-    const fits = ({ pixels, upKbps, downKbps }: (typeof SIZES)[number]) =>
+    const isBorne = ({ pixels, upKbps, downKbps }: (typeof SIZES)[number]) =>
       pixels <= most && targetKbps >= (pixels > this.chosen ? upKbps : downKbps);
-    if (targetKbps > 0) this.chosen = (SIZES.find(fits) ?? SIZES.at(-1)!).pixels;
+    if (targetKbps > 0) this.chosen = (SIZES.find(isBorne) ?? SIZES.at(-1)!).pixels;
     return this.chosen;
   }
 
@@ -41,8 +48,14 @@ export class SizeChoice implements EncoderWatcher {
   }
 
   /** One of the smallest size is sent however large it is, since it may still get through. */
-  allowsKeyFrame(pixels: number, bytes: number): boolean {
-    return this.frameBytes === 0 || bytes <= this.frameBytes || !this.barFrom(pixels);
+  allowsKeyFrame(pixels: number, bytes: number, varies = false): boolean {
+    if (this.fits(bytes)) return true;
+    if (varies) this.refusedBytes = bytes;
+    return !varies && !this.barFrom(pixels);
+  }
+
+  private fits(bytes: number): boolean {
+    return this.frameBytes === 0 || bytes <= this.frameBytes;
   }
 
   /** Says whether there is a smaller size. Even sides can make a picture a little larger than its size. */

@@ -10,6 +10,7 @@ import { execute, scratchFolder } from "./nodes";
 import type { Owner } from "./patience";
 
 export interface Footage {
+  codec: "vp8" | "vp9";
   fps: number;
   kbps: number;
   frames: Buffer[];
@@ -25,11 +26,17 @@ interface Sent {
   data: Buffer;
 }
 
-/** Two seconds of VP8, with one key frame. */
-export async function shoot(size: string, fps: number, kbps: number): Promise<Footage> {
+/** Two seconds, with one key frame. */
+export async function shoot(
+  size: string,
+  fps: number,
+  kbps: number,
+  codec: Footage["codec"] = "vp8",
+): Promise<Footage> {
   const file = join(scratchFolder(), "footage.ivf");
   const rate = ["-b:v", "-minrate", "-maxrate"].flatMap((flag) => [flag, `${kbps}k`]);
-  const coding = `-t 2 -c:v libvpx -deadline realtime -lag-in-frames 0 -g 999 -bufsize ${kbps / 2}k -max-intra-rate 500`;
+  const encoder = codec === "vp8" ? "libvpx" : "libvpx-vp9 -cpu-used 7";
+  const coding = `-t 2 -c:v ${encoder} -deadline realtime -lag-in-frames 0 -g 999 -bufsize ${kbps / 2}k -max-intra-rate 500`;
   await execute("ffmpeg", [
     "-v",
     "error",
@@ -45,7 +52,7 @@ export async function shoot(size: string, fps: number, kbps: number): Promise<Fo
   const frames = [];
   for (let at = 32; at < bytes.length; at += 12 + bytes.readUInt32LE(at))
     frames.push(bytes.subarray(at + 12, at + 12 + bytes.readUInt32LE(at)));
-  return { fps, kbps, frames };
+  return { codec, fps, kbps, frames };
 }
 
 /** A frame as a page gave it to a player: which camera and frame it claims to be, a hash, and the time. */
@@ -98,15 +105,15 @@ export class Cameras {
     this.judged = footage.thumbnail ? "thumbnail" : "video";
   }
 
-  /** Each frame ends in its camera's number and its own, which a decoder ignores. */
-  async add(owner: Owner, node: MemberNode): Promise<void> {
-    const { video, thumbnail } = this.footage;
+  /** Each frame of VP8 ends in its camera's number and its own, which a decoder ignores. */
+  async add(owner: Owner, node: MemberNode, footage = this.footage): Promise<void> {
+    const { video, thumbnail } = footage;
     const publish = await openFeed(owner, node, [
       request.setThumbnail(1.3 * (thumbnail?.kbps ?? 0)),
       request.setCamera({ minKbps: video.kbps, maxKbps: 1.3 * video.kbps }),
     ]);
 
-    for (const [track, { fps, frames }] of Object.entries(this.footage) as [Size, Footage][]) {
+    for (const [track, { codec, fps, frames }] of Object.entries(footage) as [Size, Footage][]) {
       const sent: Sent[] = [];
       const camera = (track === this.judged ? this.sent.push(sent) : 0) - 1;
       const startedAt = performance.now();
@@ -116,10 +123,10 @@ export class Cameras {
         (timer = setTimeout(send, startedAt + (1000 * (sent.length + 1)) / fps - performance.now()));
       const send = () => {
         const place = sent.length % frames.length;
-        const data = labelled(frames, camera, sent.length);
+        const data = codec === "vp8" ? labelled(frames, camera, sent.length) : frames[place]!;
         const now = performance.now();
         sent.push({ at: Date.now(), data });
-        const info = { key: place === 0, layer: 0, codec: "vp8", refersBack: Number(place > 0) } as const;
+        const info = { key: place === 0, layer: 0, codec, refersBack: Number(place > 0) } as const;
         publish({ ...info, track, capturedAt: now, data }, now);
         awaitNext();
       };

@@ -9,7 +9,13 @@ import { eventually, type Owner } from "./patience";
 
 export const CAMERAS = 40;
 
-export async function startGallery(owner: Owner, footage: Reels, deadlineMs: number, count = CAMERAS) {
+export async function startGallery(
+  owner: Owner,
+  footage: Reels,
+  deadlineMs: number,
+  count = CAMERAS,
+  first = footage,
+) {
   const founder = await startMember(owner, "Office 1", "host", "--deadline-ms", String(deadlineMs));
   const join = async (name: string, ...flags: string[]) =>
     startMember(owner, name, "join", await invitationOf(founder), ...flags);
@@ -19,7 +25,7 @@ export async function startGallery(owner: Owner, footage: Reels, deadlineMs: num
   const sources: MemberNode[] = [];
   for (let i = 1; i <= count; i++) {
     sources.push(await join(`Camera ${i}`, "--guests", "0"));
-    await cameras.add(owner, sources.at(-1)!);
+    await cameras.add(owner, sources.at(-1)!, i === 1 ? first : footage);
   }
   return { offices, sources, cameras, link };
 }
