@@ -34,7 +34,7 @@ test("Firefox sees and hears, is seen and heard, and shares its screen", async (
   await hears(fox as unknown as Page, ADA);
 
   // Its encoder is another than Chromium's, so the references that its frames name are checked too.
-  const video = () => frames.filter(({ codec }) => codec === "vp9");
+  const video = () => frames.filter(({ track }) => track === "video");
   await eventually("a long run has come", () => video().length > 60);
   await ada.reload();
   await eventually("and another key frame", () => video().filter(({ key }) => key).length > 1);

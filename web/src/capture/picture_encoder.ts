@@ -19,9 +19,10 @@ const BY_VP8 = [
   { codec: "vp8", ...LAYERED },
   { codec: "vp8", hardwareAcceleration: "no-preference" },
 ] as const;
-// VP9 gains up to 0.9 dB, and encodes 720 lines on two thirds of the processor. Thumbnails are decoded forty at a time,
-// which VP8 does for less. See journal/sharp-speaker.md.
-const WAYS = { video: [{ codec: VP9, ...LAYERED }, ...BY_VP8], thumbnail: BY_VP8 } as const;
+// Chromium's VP9 gains up to 1.4 dB, and encodes 720 lines on two thirds of the processor. Firefox's takes nearly twice
+// the processor of its VP8. Thumbnails are decoded forty at a time, and stay VP8. See journal/sharp-speaker.md.
+const BY_VP9 = "userAgentData" in navigator ? [{ codec: VP9, ...LAYERED }] : [];
+const WAYS = { video: [...BY_VP9, ...BY_VP8], thumbnail: BY_VP8 };
 
 /** A picture that the encoder has, and has given nothing for. */
 interface Awaited {
