@@ -6,6 +6,15 @@ namespace {
 constexpr Duration kLongestHandover = 600ms;
 constexpr Duration kFarewell = 100ms;
 
+// Out of this node's reach.
+bool may_call_go_on(const meeting::History& history) {
+  const meeting::Quorum& quorum = history.keeping().quorum();
+  return quorum.state == meeting::Quorum::State::elsewhere &&
+         !std::ranges::all_of(quorum.absent, [&](const meeting::Silent& each) {
+           return history.handover().has_seen_go(each.id);
+         });
+}
+
 }  // namespace
 
 void Node::Parts::begin_handover(Instant now) {
@@ -18,7 +27,11 @@ void Node::Parts::begin_handover(Instant now) {
 
 void Node::Parts::wait_for_holder(Instant now) {
   meeting::OrderCustody& custody = meeting.order_custody();
-  std::optional<Result<>> held = meeting.is_admitted() ? custody.outcome(now, *orders_wait) : Result<>{};
+  // Those who confirmed the orders have gone since, and the call has ended with them.
+  const bool is_last_out = mesh.members().empty() && !may_call_go_on(meeting.history()) &&
+                           custody.copies(*orders_wait).value_or(0) > 0;
+  std::optional<Result<>> held =
+      meeting.is_admitted() && !is_last_out ? custody.outcome(now, *orders_wait) : Result<>{};
   if (held && *held && meeting.is_admitted()) held = meeting.parting().outcome(now);
   orders_held = held ? *held : custody.check(*orders_wait);
   if (!held || files.is_handing_over(now)) return;
@@ -60,11 +73,7 @@ Result<> Node::check_handed_over() const {
   if (is_out && (history.keeping().has_pending() ||
                  std::ranges::any_of(history.transcript().messages_by(p.mesh.self().id), is_pending)))
     return fail("the keepers had not confirmed the latest messages when this node was shut out");
-  const meeting::Quorum& quorum = history.keeping().quorum();
-  const bool call_may_go_on = quorum.state == meeting::Quorum::State::elsewhere &&
-                              !std::ranges::all_of(quorum.absent, [&](const meeting::Silent& each) {
-                                return history.handover().has_seen_go(each.id);
-                              });
+  const bool call_may_go_on = may_call_go_on(history);
   if (files > 0 && (is_out || call_may_go_on || history.handover().may_any_stay()))
     return fail("no member who stays has {} of the files that were sent from here or left here", files);
   return is_out ? Result<>{} : history.handover().check(call_may_go_on);

@@ -153,6 +153,28 @@ TEST_F(ALeaver, SoItDoesWithAnOrder) {
   EXPECT_THAT(left.error().message, testing::HasSubstr("orders"));
 }
 
+TEST_F(ALeaver, WhoChairsAndIsLastOutSucceedsThoughSomebodyCrashedBeforeItsOrder) {
+  call = Gathering{4};
+  call.run_for(10s);
+  call.machines[3].node.reset();
+  call.run_for(30s);
+  ASSERT_TRUE(call[0].meeting().act(call.now, {.verb = meeting::Action::Verb::title, .text = "Flood"}));
+  call.run_for(3s);
+  for (const size_t each : {1, 2, 0}) EXPECT_TRUE(leave(each)) << each;
+}
+
+TEST_F(ALeaver, WhoChairsFailsIfOnlyTheSmallSideOfACutHasHadItsOrder) {
+  call = Gathering{6};
+  call.run_for(10s);
+  cut_off(0, 0s);
+  cut_off(5, 1min);
+  ASSERT_TRUE(call[0].meeting().act(call.now, {.verb = meeting::Action::Verb::title, .text = "Flood"}));
+  call.run_for(3s);
+  std::ignore = leave(5);
+  EXPECT_FALSE(leave(0));
+  EXPECT_FALSE(call[0].check_orders_held());
+}
+
 TEST_F(ALeaver, SucceedsForAllOnceTheCutHasHealed) {
   cut_off(2, 1min);
   say(2);
