@@ -1,4 +1,4 @@
-"""Clients that chat, vote, close and read, by the command line and the API, and note it all in a ledger."""
+"""Clients that chat, caption, vote, close and read, by the command line and the API, and note it all in a ledger."""
 import contextlib
 import csv
 import datetime
@@ -6,6 +6,7 @@ import json
 import math
 import random
 import re
+import struct
 import subprocess
 import threading
 import time
@@ -16,6 +17,7 @@ from oracle import Answer, Ledger, Write
 from room import Room
 
 CHOICES = ["north", "south", "east", "west", "port", "hill", "ford", "town"]
+GUEST_PAST = 24
 Work = Callable[[str, random.Random], None]
 
 
@@ -68,6 +70,33 @@ class Clients:
                     is_saved = is_done and "pending" not in done
                 write.saved_at = self.now() if is_saved else math.inf
 
+    def caption(self, name: str, rng: random.Random) -> None:
+        with self.writing(name, f"{name} {rng.randbytes(6).hex()}") as write:
+            write.matter = "transcript"
+            code, out, errors = self.r[name].run("caption", typed=write.text + "\n")
+            write.saved_at = self.now() if code == 0 and "pending" not in out + errors else math.inf
+
+    def vote_as_caller(self, name: str, rng: random.Random) -> None:
+        """Each node has one caller, who dials, votes and hangs up."""
+        with self.r[name].api(8) as api:
+            api.set_guest(1, random.Random(name).randbytes(32), f"caller of {name}")
+            state = api.guest(1, 5, standing="admitted")
+            if state.get("standing") != "admitted" or not state["question"]:
+                return
+            choice = rng.choice([each for each in range(1, len(CHOICES) + 1) if each != state["counted"]])
+            write = Write(name, state["id"], -1, CHOICES[choice - 1], f"{state['question']:016x}", self.now())
+            self.ledger.writes.append(write)
+            api.send(wire.GUEST_VOTE, struct.pack("<IQB", 1, state["question"], choice))
+            has_few_copies, end = False, time.monotonic() + 5
+            while write.saved_at == math.inf and time.monotonic() < end:
+                kind, body = api.expect(wire.GUEST, GUEST_PAST)
+                if kind == GUEST_PAST:
+                    has_few_copies = struct.unpack_from("<I6Q", body)[6] == state["question"]
+                else:
+                    question, _, counted = struct.unpack_from("<QBB", body, 41)
+                    is_counted = (question, counted) == (state["question"], choice)
+                    write.saved_at = self.now() if is_counted and not has_few_copies else math.inf
+
     def chair(self, name: str, rng: random.Random) -> None:
         """Every chair closes what is open, so closes race each other and the ballots."""
         for question in [each for each in self.questions if each not in self.ledger.closes]:
@@ -84,11 +113,12 @@ class Clients:
 
     def read_by_command(self, name: str, matter: str, question: str = "") -> Answer:
         words = {"chat": ["chat", "--json"], "attendance": ["attendance"], "votes": ["vote", "--json"],
-                 "ballots": ["chair", "ballots", question]}[matter]
+                 "ballots": ["chair", "ballots", question], "transcript": ["transcript", "--all", "--json"]}[matter]
         asked_at = self.now()
         code, out, errors = self.r[name].run(*words)
         rows = list(map(json.loads, out.splitlines()) if "--json" in words else csv.DictReader(out.splitlines()))
-        key = {"chat": "text", "attendance": "id"}.get(matter)
+        rows = rows[0] if rows and matter == "transcript" else rows
+        key = {"chat": "text", "transcript": "text", "attendance": "id"}.get(matter)
         return Answer(name, matter, asked_at, code == 0, [row[key] for row in rows] if key else rows,
                       named_moment(errors) - self.fastest_clock_s, self.call_began * ("you were in" in errors),
                       question)
@@ -112,8 +142,10 @@ class Clients:
 
     def read(self, name: str, rng: random.Random) -> None:
         has_ballots = name in self.chairs and bool(self.questions)
-        matter = rng.choice(["chat", "attendance", "votes", *["ballots"] * has_ballots])
-        if matter == "ballots":
+        matter = rng.choice(["chat", "attendance", "votes", "transcript", *["ballots"] * has_ballots])
+        if matter == "transcript":
+            self.ledger.answers.append(self.read_by_command(name, matter))
+        elif matter == "ballots":
             self.ledger.answers.append(self.read_by_command(name, matter, rng.choice(self.questions[-2:])))
         else:
             by_api = rng.random() < 0.5
@@ -133,7 +165,8 @@ class Clients:
                 except Exception as error:
                     failures.append(error)
 
-        jobs = (self.say, names, 3), (self.vote, names, 3), (self.read, names, 1), (self.chair, self.chairs, 2)
+        jobs = [(self.say, names, 3), (self.vote, names, 3), (self.read, names, 1), (self.chair, self.chairs, 2),
+                (self.caption, self.chairs[-1], 2), (self.vote_as_caller, names, 8)]
         threads = [threading.Thread(target=repeat, args=(work, name, pause_s))
                    for work, who, pause_s in jobs for name in who]
         for thread in threads:

@@ -11,17 +11,18 @@ Vote = dict[str, Any]
 class Write:
     node: str
     author: str
-    run: int
+    run: int  # -1 for a caller
     text: str  # a message, or a choice
     question: str = ""
     sent_at: float = 0
     saved_at: float = math.inf  # when its client was told so
+    matter: str = "chat"  # or transcript, unless it is a ballot
 
 
 @dataclasses.dataclass
 class Answer:
     node: str
-    matter: str  # chat, attendance, votes or ballots
+    matter: str  # chat, transcript, attendance, votes or ballots
     asked_at: float
     is_whole: bool
     rows: list[Any]  # texts, ids, votes, or the rows of `chair ballots`
@@ -51,10 +52,11 @@ class Ledger:
 
     def lacks(self, answer: Answer, named: float) -> Iterator[str]:
         saved = [write for write in self.writes if answer.covers_from <= write.sent_at and write.saved_at < named]
-        if answer.matter == "chat":
+        if answer.matter in ("chat", "transcript"):
             shown = set(answer.rows)
-            yield from (f"without {write}" for write in saved if not write.question and write.text not in shown)
-            yield from ["with a message twice"] * (len(shown) < len(answer.rows))
+            yield from (f"without {write}" for write in saved
+                        if not write.question and write.matter == answer.matter and write.text not in shown)
+            yield from ["with a line twice"] * (len(shown) < len(answer.rows))
         elif answer.matter == "attendance":
             # No interface confirms a visit. But it began before anything that was written during it.
             for author in {write.author for write in saved}:

@@ -17,6 +17,7 @@ import probes_leaving  # noqa: F401
 import probes_clocks  # noqa: F401
 import probes_paths  # noqa: F401
 import probes_lines  # noqa: F401
+import probes_widths  # noqa: F401
 import probes_manners  # noqa: F401
 import probes_knocks  # noqa: F401
 import probes_files  # noqa: F401

@@ -34,6 +34,7 @@ class Days:
         with_disks(r, self.names)
         r.convene(self.names)
         r["a"].must("chair", "appoint", "b")
+        r["a"].must("chair", "captioner", "b")
         for name in self.names[2:]:
             r["a"].must("chair", "admit", name)
         self.clients.runs = {name: (r[name].id(), 0) for name in self.names}
@@ -160,7 +161,10 @@ def keepers_oracle(r: Room) -> None:
     saved = [write for write in ledger.writes if write.saved_at < math.inf]
     whole = [answer for answer in ledger.answers if answer.is_whole]
     print(f"  {len(days.names)} nodes; {len(saved)} of {len(ledger.writes)} writes confirmed, "
-          f"{sum(bool(write.question) for write in saved)} of them ballots; "
+          f"{sum(bool(write.question) for write in saved)} of them ballots, "
+          f"{sum(write.run < 0 for write in saved)} by callers, and "
+          f"{sum(write.matter == 'transcript' for write in saved)} captions; "
+          f"{sum(answer.matter == 'transcript' for answer in whole)} whole transcripts; "
           f"{len(whole)} of {len(ledger.answers)} answers whole, "
           f"{sum(answer.whole_to < math.inf for answer in whole)} of them up to a call's end; "
           f"{len(ledger.final_ballots)} results of {len(clients.questions)} votes")

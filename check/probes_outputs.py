@@ -1,12 +1,16 @@
-"""Probes of what leaves a meeting: docs/minutes.md and docs/streams.md."""
+"""Probes of what enters and leaves a meeting: docs/minutes.md and docs/streams.md."""
 import re
 import signal
+import socket
+import subprocess
 import time
 from html import unescape
+from pathlib import Path
 
 from basics import text_of
 from probes_rooms import divide, on_a_disk, writes
 from room import Room, given, need, probe, soon
+from rtsp_camera import RtspCamera
 from voices import Listener, hum, seconds_of_sound
 
 MARKUP, KEY = '"><blink a=1></table><!-- &lt;', "a-key-for-nobody"
@@ -59,3 +63,73 @@ def stream_out(r: Room) -> None:
         server.kill()
     need(text_of("record.txt").count("has broken off") == 2, "a failure has no reason")
     need(not (files := on_a_disk(KEY, *"abc", "record")), f"the key is in {files}")
+
+
+@probe
+def stream_in(r: Room) -> None:
+    """An RTSP camera by TCP and by UDP, which stalls, spoils its pictures and dies. Then bad senders."""
+    a, b = r.convene("ab", "--deadline-ms", "1000")
+    camera, ear, logs = RtspCamera(r), Listener(r, "a"), ""
+
+    def publish(*words: str) -> subprocess.Popen[bytes]:
+        Path("publish.txt").write_text("")
+        return b.spawn("publish.txt", "publish", *words)
+
+    def ends(what: str, process: subprocess.Popen[bytes], code: int) -> None:
+        nonlocal logs
+        need(soon(lambda: process.poll() is not None, 30), f"{what}: publish goes on")
+        logs += (log := text_of("publish.txt"))
+        print(f"  {what}: exit {process.returncode}: {log.strip().splitlines()[-1:]}")
+        need(process.returncode == code and (not code or "tidemesh: " in log), f"{what}: {process.returncode}, {log}")
+
+    def is_heard(what: str) -> None:
+        need(soon(lambda: ear.count_for(b.id(), 2) >= 90, 20), f"{what}: it is not heard: {text_of('publish.txt')}")
+
+    for camera.only_udp, fault in (False, ""), (True, ""), (False, "is_stalled"), (False, "spoils"), (False, "dies"):
+        what, process = f"RTSP, {'UDP' if camera.only_udp else 'TCP'} {fault}", publish(camera.address())
+        is_heard(what)
+        if fault == "dies":
+            camera.viewer.shutdown(socket.SHUT_RDWR)
+        else:
+            for is_on in (True, False) * bool(fault):
+                setattr(camera, fault, is_on)
+                time.sleep(3)
+            is_heard(f"{what}, afterwards")
+            process.send_signal(signal.SIGINT)
+        ends(what, process, bool(fault))
+    ends("RTSP, a wrong password", publish(camera.address(KEY)), 1)
+
+    srt = "srt://127.0.0.1:9000?passphrase="
+    send = "ffmpeg -v error -re -f lavfi -i sine=900 -c:a aac -f mpegts".split()
+    process = publish("--accept", srt + KEY)
+    time.sleep(1)
+    r.launch("sender.log", *send, srt + "another-secret").wait(30)
+    sender = r.launch("sender.log", *send, srt + KEY)
+    is_heard("SRT, after a sender with a wrong passphrase")
+    sender.kill()
+    ends("SRT, a sender that dies", process, 1)
+
+    process = publish("--accept", f"rtmp://127.0.0.1:1935/live/{KEY}")
+    time.sleep(1)
+    with socket.create_connection(("127.0.0.1", 1935)) as stranger:
+        stranger.sendall(b"GET / HTTP/1.1\r\n\r\n" * 200)
+        ends("RTMP, a browser's request", process, 1)
+    need(not re.search(f"{KEY}|p%40ss|p@ss", logs + b.log()), "a key or a password is printed")
+
+
+@probe
+def stream_and_rooms(r: Room) -> None:
+    """HLS of the main room has no sound of a working group, into which a stream comes."""
+    a, b, c = r.convene("abc", "--deadline-ms", "1000")
+    divide(a, "bc")
+    given(soon(lambda: b.view().get("audience")), "b is not in its room")
+    camera, inside = RtspCamera(r), Listener(r, "c")
+    streams = [member.spawn("record.txt", "record", f"{member.name}.m3u8", "--height", "360") for member in (a, c)]
+    need(soon(lambda: b.view().get("streaming") == [c.id()]), f"the room is told of {b.view().get('streaming')}")
+    b.spawn("publish.txt", "publish", camera.address())
+    need(soon(lambda: inside.count_for(b.id(), 5) >= 200, 30), "a stream is not heard in its room")
+    for stream in streams:
+        stream.send_signal(signal.SIGINT)
+    need([stream.wait(60) for stream in streams] == [0, 0], f"record fails: {text_of('record.txt')}")
+    need(seconds_of_sound("c.m3u8") > 4, "the room's own stream has no sound")
+    need(seconds_of_sound("a.m3u8") == 0, "the main room's stream has a working group's sound")
