@@ -23,6 +23,9 @@ constexpr Duration kLongestWait = 8s;
 constexpr Date kNewsComesWithin = 10'000;
 constexpr size_t kMostOnItsWay = 4096;
 constexpr Duration kStubCost = kSignatureCost / 8;
+// For so long after any words, somebody may be waiting for the block that saves them.
+constexpr Duration kBlocksAreAwaitedFor = 5s;
+constexpr Duration kLongestForABlock = 200ms;
 constexpr size_t kMostQuestions = 8;
 constexpr size_t kMostOwed = 512;  // two walks' worth, and the news
 
@@ -86,6 +89,19 @@ void Exchange::push_caption(Instant now, const Entry& entry, Peer from) {
   }
 }
 
+// The news of a block would wait behind that of the ballots which it saves. A thin line leaves this to
+// others.
+void Exchange::push_block(Instant now, const Entry& block, Peer from) {
+  const Pushed push{block};
+  double spare_bytes = outbox_.pace().bytes_in(kLongestForABlock);
+  const auto bytes = static_cast<double>(encode(push).size());
+  for (const Peer partner : partners(now)) {
+    if (partner == from) continue;
+    spare_bytes -= bytes;
+    if (spare_bytes < 0 || !outbox_.send(partner, push, Priority::news)) announce({partner}, block.id, from);
+  }
+}
+
 bool Exchange::afford(Instant now, Peer from, Duration cost) {
   Allowance& work = contacts_[from].work;
   if (!work.has(now)) return false;
@@ -125,6 +141,10 @@ void Exchange::receive(Instant now, Peer from, const Entry& entry, bool pushed) 
   // What a newcomer fetches is news only to those who are fetching too.
   if (is_old || !(pushed || fetcher(section).has_caught_up()))
     return announce(fetcher(section).companions(), id, from);
+  if (stub_of(entry)) words_at_ = now;
+  if (entry.as<Decided>() && now < words_at_ + kBlocksAreAwaitedFor &&
+      mesh_.members().size() > kLargeMeeting && pushes_.spend(now, entry.author))
+    return push_block(now, entry, from);
   if (section == Section::visits || !pushes_.spend(now, entry.author))
     return announce(partners(now), id, from);
   if (section == Section::captions) return push_caption(now, entry, from);

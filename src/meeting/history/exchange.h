@@ -61,6 +61,7 @@ class Exchange {
   bool afford(Instant now, Peer from, Duration cost);
   bool take_on(Instant now, EntryId id);
   void push_caption(Instant now, const Entry& entry, Peer from);
+  void push_block(Instant now, const Entry& block, Peer from);
   void announce(const std::vector<Peer>& peers, EntryId id, std::optional<Peer> from);
   void tell_news(Instant now);
   void send_answer(Peer to, const AskPart& ask, Outbox::Priority priority);
@@ -86,6 +87,7 @@ class Exchange {
   std::map<Peer, std::vector<EntryId>> untold_;
   Date date_ = 0;  // the members', at the last tick
   Instant tell_at_ = kLongAgo;
+  Instant words_at_ = kLongAgo;  // the latest message, ballot or caption came
   bool has_news_for_fetchers_ = false;
   Peer served_{};  // last
 };

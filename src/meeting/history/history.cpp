@@ -138,6 +138,7 @@ void History::publish(Instant now, const Entry& entry) {
     own_dates_.note(now, entry);
     has_spoken_ = true;
   }
+  keeping_.pass_to_keepers(now, entry, std::nullopt);
   exchange_.publish(now, entry);
 }
 
@@ -293,7 +294,12 @@ bool History::handle(Instant now, Peer from, Message& message) {
   if (const std::optional<Section> same = shown_the_same(archive_, message))
     handover_.note_holder(from, *same);
   const keepers::Chain::Link* tip = holdings_.chain().tip();
-  std::visit(Overloaded{[&](Pushed& m) { exchange_.receive(now, from, m.entry, true); },
+  std::visit(Overloaded{[&](Pushed& m) {
+                          const bool is_new = !archive_.contains(m.entry.id);
+                          exchange_.receive(now, from, m.entry, true);
+                          if (is_new && archive_.has_body(m.entry.id))
+                            keeping_.pass_to_keepers(now, m.entry, from);
+                        },
                         [&](Fetched& m) { exchange_.receive(now, from, m.entry, false); },
                         [&](AskPart& m) { exchange_.handle(now, from, m); },
                         [&](PartHolds& m) { exchange_.handle(now, from, m); },

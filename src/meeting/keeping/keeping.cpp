@@ -104,6 +104,19 @@ void Keeping::see_through(Instant now, EntryId id) {
   remind_at_ = std::min(remind_at_, now + reminder_gap_);
 }
 
+// In a large vote gossip takes seconds. So a ballot also goes straight towards the leader, and round the
+// keepers.
+void Keeping::pass_to_keepers(Instant now, const Entry& entry, std::optional<Peer> from) {
+  if (!entry.as<Ballots>() || mesh_.members().size() <= kLargeMeeting) return;
+  const std::span<const Keeper> all = holdings_.chain().keepers();
+  const auto own = static_cast<size_t>(std::ranges::find(all, mesh_.self().id, &Keeper::id) - all.begin());
+  std::optional<Peer> way;
+  if (own == all.size()) way = inquiry_.way_to(now, replica_.leader(now), from);
+  for (size_t step = 1; own < all.size() && step < all.size() && !way; ++step)
+    way = peer_in_touch(all[(own + step) % all.size()].id);
+  if (way) outbox_.send(*way, Pushed{entry}, Outbox::Priority::own);
+}
+
 // Its pushes may have been lost, and a walk takes seconds to find it.
 void Keeping::remind(Instant now) {
   std::erase_if(own_, std::bind_front(&Holdings::is_saved, &holdings_));

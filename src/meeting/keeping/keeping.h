@@ -43,6 +43,8 @@ class Keeping {
 
   // This node or its guest has written that. Until it is saved, the leader is reminded of it.
   void see_through(Instant now, EntryId id);
+  // An entry that has just been written here, or pushed here.
+  void pass_to_keepers(Instant now, const Entry& entry, std::optional<Peer> from);
   bool has_pending() const { return !own_.empty(); }
   // The keepers who may not read that entry, if the others are no majority.
   std::vector<Silent> bar_to_saving(EntryId id) const;

@@ -12,7 +12,8 @@ using keepers::Candidate;
 using keepers::Keeper;
 
 // Every block goes to every member. So after a few in quick succession they come 0.4 s apart, or 0.7 s among
-// 600, and further if they would take more of a thin line than the rest of the meeting's traffic does.
+// 600 if they list no words, and further if they would take more of a thin line than the rest of the
+// meeting's traffic does.
 constexpr int kBlocksInABurst = 3;
 constexpr Duration kPressingGap = 400ms;
 constexpr Duration kPressingGapPerNode = 500us;
@@ -128,8 +129,8 @@ bool Leader::is_taking_stock() const {
 bool Leader::offer_if_due(Instant now, Rate pace) {
   const auto nodes = std::ssize(mesh_.members());
   const auto others = static_cast<double>(holdings_.chain().keepers().size() - 1);
-  const Duration gap =
-      std::max(kPressingGap + nodes * kPressingGapPerNode, pace.time_for(kBytesForEachKeeper * others));
+  const Duration least_gap = std::max(kPressingGap, pace.time_for(kBytesForEachKeeper * others));
+  const Duration gap = std::max(least_gap, kPressingGap + nodes * kPressingGapPerNode);
   const Duration burst = kBlocksInABurst * gap;
   const bool is_awaited =
       !reads_.empty() || now >= proposing_.next() + burst + kLeisurelyGap + nodes * kLeisurelyGapPerNode;
@@ -142,7 +143,11 @@ bool Leader::offer_if_due(Instant now, Rate pace) {
   std::ranges::copy(stops, std::back_inserter(offer.stops));
   std::vector<EntryId> ids = holdings_.take_unlisted(can_save(now));
   if (ids.empty() && offer.stops.empty() && holdings_.unlisted_orders().empty()) return false;
-  if (is_due) proposing_.spend(now, gap, burst);
+  // Among so many, that gap would be most of what a writer waits for.
+  const bool has_words = mesh_.members().size() > kLargeMeeting && std::ranges::any_of(ids, [&](EntryId id) {
+                           return holdings_.archive().stub_for(id).has_value();
+                         });
+  if (is_due) proposing_.spend(now, has_words ? least_gap : gap, burst);
   offer_ = std::move(offer);
   replica_.proposer().offer(std::move(ids));
   return true;
