@@ -16,7 +16,8 @@ class Stories:
         self.r, self.witness = r, Listener(r, "d")
 
     def talk(self, name: str = "c", as_caller: bool = False) -> None:
-        voice, began = Guest(self.r, name, "Caller") if as_caller else Speaker(self.r, name), time.monotonic()
+        began = time.monotonic()
+        voice: Guest | Speaker = Guest(self.r, name, "Caller") if as_caller else Speaker(self.r, name)
         given(soon(lambda: self.witness.count(voice.id, began) >= 100, 30), "the witness hears nothing")
         voice.over.set()
         time.sleep(0.5)
