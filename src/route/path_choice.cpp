@@ -237,7 +237,8 @@ PathTerms PathChoice::path_of(const StreamRoute& stream, const Move& move) const
       .round_trip = move.trunk ? Duration{} : round_trip,
       .price = of_copy / std::max<double>(stream.dependents(), 1) +
                (move.trunk ? move.quote.trunk_price : move.quote.overhead) + (linked ? 0 : kCostOfNewLink),
-      .stalls = kStallsOfStraggler * straggles};
+      .stalls = kStallsOfStraggler * straggles,
+      .loss_weight = stream.loss_weight};
 }
 
 // The time that a viewer needs in hand is a reason to move only if one of the paths leaves it that time.
