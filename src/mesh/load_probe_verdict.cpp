@@ -34,6 +34,8 @@ constexpr Duration kRarePause = 20s;
 constexpr int kMostLuck = 18;
 constexpr int kTriesToOverrunAgain = 4;
 constexpr Duration kPauseAfterStall = 400ms;
+// A sender whose uplink is busy raises the delay by up to this. That costs no frame, so pauses grow slowly.
+constexpr Duration kHarmlessRise = 5ms;
 
 // From the mean gap between the quickest timings. For even jitter it comes to kJitterAllowance.
 Duration tolerance_for(Duration gap) { return LoadTally::kLeastRise + 3 * gap; }
@@ -64,7 +66,9 @@ void LoadProbe::plan_next(Instant now, Direction direction, Peer peer, bool crow
                          tolerance_for((before.gap() + loaded.gap() + after.gap()) / 3) > telling;
   // A peer that was busy with another's probe has cost nothing.
   if (!is_spoilt && (direction == Direction::out || own.origin)) {
-    own.pause = std::min(own.pause + own.pause / (crowded_out ? 3 : 1), kLongestPause);
+    const bool is_harmless = costs_frames(direction) && before.count > 0 && loaded.count > 0 &&
+                             loaded.least - before.least < kHarmlessRise;
+    own.pause = std::min(own.pause + own.pause / (crowded_out || is_harmless ? 3 : 1), kLongestPause);
     tally.tries += own.adds_up;
   }
   const Duration pause = own.adds_up && tally.tries < kQuickRepeats ? kShortestPause
