@@ -60,7 +60,7 @@ All the other entries follow, by subject.
 - [order-and-spares](order-and-spares.md): whom a source sends to first, and what earlier spares would buy.
 - [first-pictures](first-pictures.md): why a camera that comes on takes over a second to be seen far away.
 - [lone-trunks](lone-trunks.md): viewers who all turn to the source, among 2,000 members and under jitter.
-- [probes-between-stalls](probes-between-stalls.md): why a machine that stalls is slow to show its line idle, and a mend that was left out.
+- [probes-between-stalls](probes-between-stalls.md): showing a line idle on a machine that stalls, or whose uplink is busy.
 - [generation-size](generation-size.md): why a generation is one frame.
 - [repair](repair.md): parity, requests and mixes, and who gets which.
 - [last-moment](last-moment.md): why a late request beats parity, and how a gateway tells a false alarm.

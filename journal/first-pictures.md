@@ -55,6 +55,9 @@ No frame was late, or could have been, in `chaos` from seed 840001: 361 of `--cl
    That could end once the far link has been timed after the near one, and is as long as it was. It was not tried.
 2. **Opening the link,** which takes three round trips across an ocean. In a settled meeting that is nearly all that is left.
 
+Traced once more on seed 1, where 90% have every picture after 1.22 s: nine in ten of a far camera's viewers have a whole frame after 0.5 to 0.7 s, and a sure clock 0.1 to 0.3 s later. Only two cameras of 40 were held up by the first cause, to 1.15 s.
+So mending it would give about 1.05 s, and 0.8 needs links that are open beforehand. Probing 0.9 s sooner after a start gained nothing: 2.17 s against 2.07 on seed 9301.
+
 ## A false calm
 `LastMile` can miss a queue for a second, and [once vouched for a link behind it](clock-interval.md#what-i-got-wrong): `chaos --late-queues --seed 183`, whose margin is -2.5 ms with no mend.
 

@@ -63,5 +63,31 @@ That call serves every pair as it is. To take it, add `clock.unseen_fall` to `ro
 
 We would next give such viewers mixes, which cost one spare for all of their streams.
 
+## Three more designs, none kept
+Every frame was logged at every viewer of `jitter-beyond-20` and `deadline-beyond-110`, on seed 1 from 12 to 17 s. These are the frames of viewers on fast lines, by how old they were at the gateway:
+
+| age at the gateway, ms | 20 ms of jitter: missed if sent directly; if relayed, % | share relayed | a deadline of 110 ms: the same | share relayed |
+| --- | --- | --- | --- | --- |
+| 50 to 60 | 1.1; 1.2 | 37% | 0.6; 1.0 | 60% |
+| 60 to 70 | 1.3; 8 | 36% | 0.7; 6 | 52% |
+| 70 to 80 | 1.7; 13 | 41% | 10; 67 | 18% |
+| 80 to 90 | 2.6; 35 | 29% | | |
+
+So far pairs need direct copies, and a relay costs them 19 ms under that jitter. But strong uplinks are 80 to 85% full, and spares and mixes take 0.31 to 0.35 bytes for each useful one. In London three streams in four are far ones.
+
+| pairs served, % | 20 ms of jitter | 110 ms | a copy of half the size, 20 ms |
+| --- | --- | --- | --- |
+| as it is | 58.5 | 76.5 | 47 |
+| **plan for the jitter:** `unseen_fall`, earlier last requests, and mixes that take longer | 56.7 | | 52 |
+| the viewer's doubt and scatter in its slack | | | 45 |
+| that, and direct copies by loss weight | | | 44 |
+| **direct copies only for those with no time,** up to a load of 0.95 | 55.1, with the plan | 76.8 | 49 |
+| **those copies first in the gateway's queue** | | 71.7 | 45 |
+
+Five points are luck, so none gains. The second takes a sixth off the missed frames, but moves them from the worst pairs to the middling ones. At 10 ms, on seed 5, the first served 99.57% as did the code without it, for 2% more upload.
+
+**What stands in the way is the strong uplinks.** Under that jitter 23% of the pairs are of phones or have a typical frame over 110 ms old, and nine in ten of the latter are unserved. At 110 ms even direct copies miss a tenth of the frames
+between Los Angeles and London, which are an eighth of the pairs: 77 ms to the gateway and 17 from there, of the 100 that the clock leaves.
+
 ## Also seen
 A source that joined the 2,000 just as its camera came on had 1,410 links for some seconds, where 290 is the limit. That was not traced.
