@@ -203,7 +203,7 @@ while other builds ran too and the machine's host took up to a tenth of its time
 
 ## Seven unlucky timings
 
-**These are eased.** [Their entry](bug-seven-unlucky-timings.md) names each, with its figures.
+**Two of these are still eased.** [Their entry](bug-seven-unlucky-timings.md) names each, with its figures.
 
 ## A caller's ballot
 

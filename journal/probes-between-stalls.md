@@ -30,7 +30,7 @@ These are 108 simulated members with 18 cameras, which come on at 2 s. Ten hosts
 | a tolerance from the gaps, and quick repeats | 33, 11, 6, 5 | 98.9% |
 | two phases in its place, and quick repeats | 20, 4, 1, 1 | 99.0% |
 | and the calmest of four peers is asked (left out) | 17, 3, 0, 0 | 98.9% |
-| as committed, but without the last two changes below | 21, 2, 0, 0 | 99.1% |
+| as committed, but without the two changes in the next table | 21, 2, 0, 0 | 99.1% |
 
 Pairs served say nothing there, since cameras are cut by chance. With milder stalls, of 3 to 25%, the tolerance alone took those in doubt at 8 s from 20 to 4, and quick repeats added nothing. The gateways' repeats were not measured by themselves.
 
@@ -44,6 +44,9 @@ The fourth cause needs real processes. These are 28 on three cores of a busy mac
 
 Downlinks wait for the same reason: the peer that sends the load is busy. On idle lines of that machine, with or without other programs that took its cores in slices, old and new were alike, at 5 to 7 s.
 **Room has a cost** while it is kept. In `limits/daily-copy`, seed 9301, 99.95% of frames were on time from 12 to 13 s, against 99.98%. A camera that never passes keeps it for good.
+
+**On 600 real processes the gain is not shown.** One pair of runs, on seed 57, served 88.5% of pairs before and 80.9% after, with other changes of that hour too. But three hosts were late for over 20 s of the first, and five of the second,
+and near pairs, which no doubt touches, lost as much as the others. Both began about 400 probes after the warm-up. The doubts themselves were not logged.
 
 ## Is it safe?
 Two of six members sit behind a still queue on a line of 500 Mbit/s, which the load raises by just 1 ms, and all hosts lose 10 to 40% of their time. On 40 seeds each way, of 40 s:

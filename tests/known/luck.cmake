@@ -35,8 +35,6 @@ function(known_near_miss name miss)
   known_bug(${name} sometimes "(?s)^(?!.*(promise [12]|over cap|MISSED|promise [34](?!${miss}))).*promise [34]${miss}" ${ARGN})
 endfunction()
 set(simulate $<TARGET_FILE:tidemesh-lab> sim --threads 1)
-known_near_miss(lopsided ", slow recovery[^%]*only 97" ${simulate} scenarios/nasty/lopsided.toml)
 known_near_miss(cameras-together ", starved pair[^%]*only 97" ${simulate} scenarios/quick/cameras-together.toml)
-known_near_miss(mostly-walled ", unsteady rate[^%]*, 1?[0-9][.][0-9]% off" ${simulate} scenarios/nasty/mostly-walled.toml)
 known_bug(chaos-9 sometimes "(?s)promise 4, unsteady rate.* 0 could have been late, 0 broke promise 1 or 2, 0 crashed"
   $<TARGET_FILE:tidemesh-lab> chaos --seed 9 --count 1 --out ${CMAKE_CURRENT_BINARY_DIR}/chaos-9)
