@@ -11,7 +11,7 @@ The probe looks for a rise of 1 ms. We logged every probe, and found four causes
 1. **Its tolerance went by the link's jitter,** which stalls swell to 1.5 to 7 ms. The floors between stalls agree to 0.1 ms.
 2. **All three phases had to be level,** and a stall spoils one of them in most tries.
 3. **Each try doubled the pause,** up to 8 s, whatever had spoilt it.
-4. **A camera on cable is too busy for the load.** Those that stayed in doubt on quiet hosts were 70 to 80% full, so 5 Mbit/s more filled them, and the delay truly rose. The simulator's hosts send evenly enough to pass at 65%. Real ones send in bursts.
+4. **A camera on cable is too busy for the load.** Those that stayed in doubt on quiet hosts were 70 to 80% full, so 5 Mbit/s more filled them, and the delay truly rose. Simulated ones pass at 65%. We guess that real hosts send in longer bursts.
 
 ## The design
 - **The gaps between a phase's five quickest timings** say how sharp its floor is. A stall only adds delay, so the phase under load is compared with the *lower* of the other two. For a queue that rises or falls steadily, that is stricter than their mean.
@@ -38,7 +38,7 @@ The fourth cause needs real processes. These are 28 on three cores of a busy mac
 
 | seconds until the last is out of doubt | of the cameras' uplinks | of all downlinks |
 | --- | --- | --- |
-| with the changes above | never, never, never (runs of 20 to 24 s) | 10, never, never |
+| with the changes above | 22, 18, 19, which is as the runs ended | 10, 19, 18 |
 | and room for the probe | 6, 7 | 16, 10 |
 | and pauses that grow by a third | 7, 11 | 7, 11 |
 
