@@ -114,6 +114,14 @@ Duration Repair::last_age(const StreamRoute& route) const {
          kAnswerMargin;
 }
 
+// A stall can take that last moment, and it lengthens the round trip that the plan goes by. So a request that
+// was held up still goes while the usual round trip would do.
+Duration Repair::hopeless_age(const StreamRoute& route) const {
+  const Duration usual_queue = context_.mesh.governor().health().links().common_lag();
+  return usable(context_.deadline) - route.uncertainty - context_.mesh.link(route.feeding()->peer).base_rtt -
+         usual_queue;
+}
+
 void Repair::expect_around(const StreamRoute& route, StreamFrames& frames, FrameNumber number,
                            Instant sent_at, Duration since_previous) const {
   if (frames.newest_done && number <= *frames.newest_done) return;
@@ -155,7 +163,7 @@ void Repair::ask(Instant now, const StreamRoute& route, const StreamFrames& fram
   slot.ask_at = kNever;
   const Upstream* upstream = route.feeding();
   const Instant last = slot.sent_at + route.last_ask;
-  if (!upstream || now > last + kAnswerMargin) return;
+  if (!upstream || now > std::max(last + kAnswerMargin, slot.sent_at + hopeless_age(route))) return;
 
   if (is_picture(route.id) && context_.mesh.governor().health().has_backlog()) return;
   // All streams are behind, so this frame is not overdue yet. Asking for each would lengthen their queue.

@@ -36,6 +36,7 @@ class Repair {
   bool is_thrifty(const Routes& routes) const;
   Duration wait_for_queue() const;
   Duration last_age(const StreamRoute& route) const;
+  Duration hopeless_age(const StreamRoute& route) const;
   void expect(const StreamRoute& route, StreamFrames& frames, FrameNumber number, Instant sent_at) const;
   void ask(Instant now, const StreamRoute& route, const StreamFrames& frames, FrameSlot& slot);
   void send(Instant now, Peer to, const Ask& ask);
