@@ -33,6 +33,7 @@ constexpr Duration kPlanLasts = 1500ms;
 constexpr Duration kLeastStay = 900ms;
 // No move mends a stall at either end, and a trunk would only load a source that is short already.
 constexpr Duration kStayWhenLateAnyway = 8s;
+constexpr uint16_t kManyDependents = 8;
 // By then a stream's age is that of its new path.
 constexpr Duration kAgeSettles = 1s;
 // Between a typical frame and a slow one. A path's cost allows for this much.
@@ -105,6 +106,14 @@ Duration believable_age(const Mesh& mesh, const StreamRoute& stream, const Move&
   return std::max(move.quote.age, entry->age - kLastHopExtra + std::chrono::abs(*to_peer - *to_host) / 2);
 }
 
+// Whoever passes speech on, or brings a picture to many by way of another region. One bad moment at a source
+// sends gateways behind each other, and nothing that holds lone viewers back must keep them there.
+bool may_always_shorten(const RouteContext& context, const StreamRoute& stream) {
+  if (!is_picture(stream.id)) return !stream.subscribers.empty();
+  return stream.dependents() > kManyDependents && !stream.on_trunk() &&
+         !context.is_near(stream.upstream->peer);
+}
+
 double copies_of(const StreamRoute& stream, const Move& move) {
   return stream.full_rate() / kUsualCamera * (move.trunk ? kCopiesForTrunk : 1);
 }
@@ -118,13 +127,14 @@ void PathChoice::plan(Instant now, StreamRoute& stream) {
   if (now - stream.planned_at < kBetweenLooks) return;
   stream.planned_at = now;
   const bool late_anyway = context_.is_late_anyway(stream);
-  if (late_anyway && is_picture(stream.id) && now - stream.upstream->since < kStayWhenLateAnyway) return;
+  const bool may_shorten = may_always_shorten(context_, stream);
+  if (late_anyway && is_picture(stream.id) && !may_shorten &&
+      now - stream.upstream->since < kStayWhenLateAnyway)
+    return;
   const Cause cause = !late_anyway && is_singled_out(now, stream) ? Cause::escape : Cause::move;
   const bool has_room =
       cause == Cause::escape || stream.on_trunk() || context_.governor().scarcity() <= kTrunksUntilScarcity;
-  // Whoever passes speech on may always shorten its way.
-  const bool may_add_trunk =
-      (has_room && !late_anyway) || (!is_picture(stream.id) && !stream.subscribers.empty());
+  const bool may_add_trunk = (has_room && !late_anyway) || may_shorten;
   const std::optional<Move> best = cheapest(candidates(stream), [&](const Move& move) -> std::optional<Cost> {
     if (move.trunk && !may_add_trunk) return std::nullopt;
     const Comparison paths = compare(now, stream, move);
@@ -249,8 +259,7 @@ PathChoice::Comparison PathChoice::compare(Instant now, const StreamRoute& strea
   if (leaves_lone_trunk(now, stream, move) && move.quote.gateway)
     paths.other.price -= kSunkShare * move.quote.overhead;
   if (stream.source_stalls() && is_picture(stream.id)) {
-    // The ages that are quoted for its stream say mostly when they were taken.
-    paths.other.arrival += upstream.feed.quote.age - believable_age(context_.mesh, stream, move);
+    // Its stalls are in every path's age, and only the difference counts.
     const Duration sooner = std::min(paths.present.arrival, paths.other.arrival);
     const Duration common = std::max(sooner - context_.deadline / 2, Duration{});
     paths.present.arrival -= common;

@@ -9,8 +9,8 @@ namespace tidemesh::test {
 
 // Host 0 of a small meeting, whose links are real, and whose routes and records are the test's to make up.
 struct Rig : testing::Test {
-  Rig() {
-    for (size_t host = 0; host < 6; ++host) network.add({});
+  explicit Rig(const HostSpec& host_2 = {}) {
+    for (size_t host = 0; host < 6; ++host) network.add(host == 2 ? host_2 : HostSpec{});
     network[0].wants = {1, 2, 3, 4, 5};
     network.run_for(5s);
     context.emplace(*network[0].mesh, network[0].counters, tuning, 150ms, Random{1});

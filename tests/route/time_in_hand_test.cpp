@@ -6,7 +6,7 @@ namespace {
 
 // Its frames come at 90 ms by a cheap gateway, and would come at 50 by a dear one.
 struct AViewerOnASlowCheapPath : Rig {
-  AViewerOnASlowCheapPath() {
+  explicit AViewerOnASlowCheapPath(const HostSpec& gateway = {}) : Rig{gateway} {
     stream.rate = Rate::from_kbps(450);
     stream.age = stream.overdue = 90ms;
     stream.upstream = Upstream{.peer = peer(2), .since = now()};
@@ -76,6 +76,32 @@ TEST_F(AViewerOnASlowCheapPath, OpensNoTrunkForADoubtThatMayPass) {
   stream.first_symbol_at = now();
   EXPECT_FALSE(moves());
   stream.first_symbol_at = now() - 10s;
+  stream.planned_at = kLongAgo;
+  EXPECT_TRUE(moves());
+}
+
+// Its gateway is in another region, and the source has stalled, which holds lone viewers where they are.
+struct AViewerOfAStallingSource : AViewerOnASlowCheapPath {
+  AViewerOfAStallingSource() : AViewerOnASlowCheapPath{{.access = 15ms}} {
+    stream.heard_quotes.clear();
+    stream.upstream->feed.source_stalls = true;
+    stream.upstream->since = now() - 20s;
+  }
+  void serve(uint16_t viewers) { stream.subscribers = {{.peer = peer(4), .terms = {.dependents = viewers}}}; }
+};
+
+TEST_F(AViewerOfAStallingSource, TakesNoOlderFramesToSaveALittle) {
+  serve(40);
+  stream.upstream->feed.quote = {.age = 60ms, .load = 0.8f, .relays_load = 0.8f, .overhead = 0.2f};
+  stream.heard_quotes.push_back({peer(3), {.age = 110ms}, now()});
+  EXPECT_FALSE(moves());
+}
+
+TEST_F(AViewerOfAStallingSource, GoesBackToATrunkOnlyIfManyDependOnIt) {
+  stream.upstream->feed.entry = Quote{.run = run(1), .gateway = true};
+  serve(2);
+  EXPECT_FALSE(moves());
+  serve(40);
   stream.planned_at = kLongAgo;
   EXPECT_TRUE(moves());
 }
