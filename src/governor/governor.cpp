@@ -129,9 +129,6 @@ double Governor::surcharge_on_spares(double loss_weight) const {
 }
 
 // A node whose own line has turned slow has no time left to ask, and needs the spares that its misses buy.
-bool Governor::queue_explains_misses() const {
-  return (health_.links().overflow() > 0 && peers_.others_are_prompt() < 1) ||
-         shared_lateness() >= kLatenessThatExplainsMisses;
-}
+bool Governor::queue_explains_misses() const { return shared_lateness() >= kLatenessThatExplainsMisses; }
 
 }  // namespace tidemesh

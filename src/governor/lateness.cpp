@@ -19,8 +19,6 @@ constexpr Duration kLeastNoise = 3ms;
 constexpr int kDatagramsOfNoise = 2;
 constexpr double kLateFrom = 1.3;
 constexpr double kLateAt = 3.3;
-constexpr double kOverflowsFrom = 3;
-constexpr double kOverflowsAt = 8;
 // A healthy call on busy machines has short queues too. So they count only after the mean has risen this far.
 constexpr double kStandsFrom = 3;
 // From 0.7, those short queues kept the pressure up for good. 1 cost hosts that are 90% full more frames.
@@ -62,10 +60,7 @@ void Lateness::observe(Instant now, std::vector<Duration> queues, Duration datag
 
   const double late = std::clamp((rise - kLateFrom) / (kLateAt - kLateFrom), 0.0, kMostHeld);
   held_ = std::max(late, held_ - to_ms(elapsed) / to_ms(kLevelFadesIn));
-  overflow_ =
-      std::max(ramp(rise, kOverflowsFrom, kOverflowsAt), overflow_ - to_ms(elapsed) / to_ms(kQueueMemory));
   surge_ = ramp(rise, kSurgesFrom, kSurgesAt);
-  overflowed_ |= overflow_ == 1;
 
   if (pressure_ == 0 && to_ms(mean_ - usual) < kStandsFrom * to_ms(noise)) return;
   const double per_ms =
@@ -87,7 +82,5 @@ Duration Lateness::learn_usual(Instant now, Duration elapsed, Duration queue) {
 }
 
 double Lateness::level() const { return std::min(held_, 1.0); }
-
-bool Lateness::poll_drained() { return overflow_ == 0 && std::exchange(overflowed_, false); }
 
 }  // namespace tidemesh

@@ -23,14 +23,10 @@ class Lateness {
   Duration common_lag() const { return from_ms(common_lag_.held_ms); }
   // From 0 to 1. It rises at once, and fades over the seconds in which ages and clocks still show the queue.
   double level() const;
-  // From 0 to 1: the queue is so long that it may be dropping datagrams, or was a moment ago.
-  double overflow() const { return overflow_; }
   // From 0 to 1: a queue has stood, and since then has kept coming back.
   double pressure() const { return pressure_; }
   // From 0 to 1: there is a queue at this very moment.
   double surge() const { return surge_; }
-  // True once, when such a queue has gone.
-  bool poll_drained();
 
  private:
   Duration learn_usual(Instant now, Duration elapsed, Duration queue);
@@ -43,10 +39,8 @@ class Lateness {
   std::array<Duration, 6> lows_{};  // of that mean, in each span of the last half minute
   Instant span_began_at_ = kLongAgo;
   double held_ = 0;  // the level, and beyond 1 the time for which it will stay there
-  double overflow_ = 0;
   double pressure_ = 0;
   double surge_ = 0;
-  bool overflowed_ = false;
 };
 
 }  // namespace tidemesh

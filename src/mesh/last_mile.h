@@ -17,11 +17,6 @@ struct LossTally {
   float runs = 0;  // of consecutive losses
 
   void add(const LossTally& more, float memory);
-  // Keeps the shares, with so little weight that the next second's datagrams outweigh them.
-  void forget() {
-    constexpr float kKept = 0.02f;
-    *this = {expected * kKept, lost * kKept, runs * kKept};
-  }
 };
 
 // What all of this node's links have in common: its own last mile.
@@ -68,9 +63,6 @@ class LastMile {
   Inflow& inflow() { return inflow_; }
   const Inflow& inflow() const { return inflow_; }
 
-  void forget_losses() {
-    for (LossTally& tally : losses_) tally.forget();
-  }
   void add_loss(DelaySample::Direction direction, const LossTally& tally);
   // A link's loss, leaning on the mean of all links while its own tally is small.
   float loss_of(DelaySample::Direction direction, const LossTally& link) const;

@@ -30,9 +30,6 @@ class LinkMeter {
   void add_stamp(Instant arrived, ByteView stamp);
   // Counts the gaps in `window` that reordering has had time to fill.
   void count_gaps(Instant now, const ReplayWindow& window, LastMile& last_mile, LinkView& view);
-  void forget_losses() {
-    for (Flow* flow : {&in_, &out_}) flow->losses.forget();
-  }
   // For when the peer begins to send in another session, and after an outage, which is not loss.
   void restart_counting_gaps(const ReplayWindow& window);
   // Brings the view's clock up to date. False while that is unknown.

@@ -236,11 +236,6 @@ void Links::refresh(Instant now, Peer peer) {
   if (own.view.up && !was_up) shed_surplus(now);
 }
 
-void Links::forget_losses() {
-  last_mile_.forget_losses();
-  for (const Peer peer : up_) find(peer)->meter.forget_losses();
-}
-
 void Links::survey_last_mile(Instant now) {
   HiddenQueue::Survey survey;
   for (const Peer peer : up_) {

@@ -31,7 +31,6 @@ class Links {
   // It has proved to be near at that address. While its link goes there, the link is on the site if its round
   // trip is ever this short.
   void allow_on_site(Peer peer, const Address& address, Duration within);
-  void forget_losses();
   void shun(Instant now, Peer peer);
   void forget(Peer peer);
   bool is_wanted(Instant now, Peer peer) const;

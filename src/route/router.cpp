@@ -263,7 +263,6 @@ void Router::inform_governor(Instant now) {
   governor.observe(now, std::move(queues), datagram_takes);
   governor.set_scale(context_.streams.size(), mesh.members().size());
   context_.failures.set_lateness(governor.shared_lateness());
-  if (governor.health().links().poll_drained()) mesh.forget_losses();
 }
 
 void Router::follow_up(Instant now) {

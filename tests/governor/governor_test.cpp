@@ -244,15 +244,6 @@ TEST_F(AGovernor, LetsMissesBuySparesOnceALongDelayProvesToBeThisNodesOwn) {
   EXPECT_FALSE(governor.queue_explains_misses());
 }
 
-TEST_F(AGovernor, SaysOnceThatAnOverflowingQueueHasDrained) {
-  turn_late();
-  EXPECT_TRUE(governor.queue_explains_misses());
-  EXPECT_FALSE(governor.health().links().poll_drained());
-  pass(1200ms, 3ms);
-  EXPECT_TRUE(governor.health().links().poll_drained());
-  EXPECT_FALSE(governor.health().links().poll_drained());
-}
-
 TEST_F(AGovernor, TakesADatagramOrTwoOnAThinLineForNoQueue) {
   pass(10s, 3ms, 5ms);
   pass(10s, 10ms, 5ms);
