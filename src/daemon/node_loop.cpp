@@ -24,6 +24,7 @@ constexpr Duration kLongestBetweenTurns = 1ms;
 constexpr Duration kLongestWait = 250ms;
 // Two readings that are further apart than this had a wait for the core between them.
 constexpr Duration kOneMoment = 500us;
+constexpr Duration kReadWorkEvery = 10ms;
 
 }  // namespace
 
@@ -112,7 +113,6 @@ void NodeLoop::report_handover(Instant now) {
 }
 
 void NodeLoop::turn() {
-  const Instant began_at = host_now();
   node_.expect_turn();
   read_wall_clock();
   // Datagrams before timers: after a stall, what waits in the socket shows that the peers were not silent.
@@ -131,9 +131,15 @@ void NodeLoop::turn() {
 
   batch_.stretch_to(node_.batches_between_turns());
   wake_rule_.on_turn(now, datagrams, batch_.length());
-  const Instant ended_at = host_now();
-  own_work_.end_turn(ended_at);
-  node_.guests().note_turn(ended_at - began_at);
+  own_work_.end_turn(host_now());
+  if (now >= work_read_at_ + kReadWorkEvery) report_work(now);
+}
+
+// By the thread's own time. A wait for a busy machine's core is no measure of what more guests would cost.
+void NodeLoop::report_work(Instant now) {
+  work_read_at_ = now;
+  const Duration worked = thread_processor_time();
+  node_.guests().note_turn(worked - std::exchange(worked_, worked));
 }
 
 void NodeLoop::read_wall_clock() {

@@ -49,6 +49,7 @@ class NodeLoop {
 
  private:
   void turn();
+  void report_work(Instant now);
   void report_handover(Instant now);
   Instant next_wake() const;
   void read_wall_clock();
@@ -72,6 +73,8 @@ class NodeLoop {
   std::optional<https::Tunnel> tunnel_;
   Batch batch_;
   OwnWork own_work_;
+  Duration worked_{};
+  Instant work_read_at_ = kLongAgo;
   Metronome metronome_;
   std::vector<Datagram> outbox_{UdpSocket::kBatch};
 

@@ -10,8 +10,6 @@ namespace {
 
 // Seats are given seven eighths of this, as of a line, and the rest is for key frames.
 constexpr double kMostBusy = 0.85;
-// A longer turn was stopped, or had a job that does not come again.
-constexpr Duration kLongestTurn = 20ms;
 constexpr Duration kMemory = 1500ms;
 // What the time that is left is taken to be good for, at least: 27 µs for a packet, as on the slowest hosts
 // that were measured. The work of a node with few guests says little about what more would cost.
@@ -23,7 +21,7 @@ constexpr Rate kLeastRoom = Rate::from_kbps(20'000);
 
 }  // namespace
 
-void ProcessorRoom::note_turn(Duration work) { work_ += std::min(work, kLongestTurn); }
+void ProcessorRoom::note_turn(Duration work) { work_ += work; }
 
 void ProcessorRoom::update(Instant now, Rate upload) {
   const Duration work = std::exchange(work_, {});

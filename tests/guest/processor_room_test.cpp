@@ -8,11 +8,11 @@ namespace {
 constexpr Rate kLine = Rate::from_kbps(400'000);
 
 // After ten seconds of sending that much, in turns that fill that share of the time.
-Rate room_of(double busy, double upload_kbps, Duration stop = {}) {
+Rate room_of(double busy, double upload_kbps, Duration job = {}) {
   ProcessorRoom room;
   for (Instant now{}; now < Instant{10s}; now += 100ms) {
     for (int turn = 0; turn < 40; ++turn) room.note_turn(from_ms(2.5 * busy));
-    if (now == Instant{9900ms}) room.note_turn(stop);
+    if (now == Instant{9900ms}) room.note_turn(job);
     room.update(now, Rate::from_kbps(upload_kbps));
   }
   return room.within(kLine);
@@ -33,7 +33,7 @@ TEST(AHostsProcessor, DoesNotBlameAFewGuestsForOtherWork) {
   EXPECT_GE(room_of(1, 1'000).kbps(), 20'000);
 }
 
-TEST(AHostsProcessor, OverlooksOneLongStop) { EXPECT_EQ(room_of(0.1, 50'000, 3s), kLine); }
+TEST(AHostsProcessor, OverlooksOneLongJob) { EXPECT_EQ(room_of(0.1, 50'000, 3s), kLine); }
 
 }  // namespace
 }  // namespace tidemesh::guest

@@ -5,6 +5,7 @@
 #include <unistd.h>
 
 #include <cstdint>
+#include <ctime>
 
 namespace tidemesh {
 namespace {
@@ -33,6 +34,13 @@ void ask_for_prompt_turns() {
   if (attributes.policy != SCHED_OTHER) return;  // the user has chosen otherwise
   attributes.runtime_ns = kSliceNs;
   syscall(SYS_sched_setattr, 0, &attributes, 0);
+}
+
+Duration thread_processor_time() {
+  timespec time{};
+  clock_gettime(CLOCK_THREAD_CPUTIME_ID, &time);
+  return std::chrono::floor<Duration>(std::chrono::seconds{time.tv_sec} +
+                                      std::chrono::nanoseconds{time.tv_nsec});
 }
 
 }  // namespace tidemesh

@@ -18,4 +18,11 @@ void ask_for_prompt_turns() {
 
 void move_heap_to_huge_pages() {}  // they need a right that only an administrator can give
 
+Duration thread_processor_time() {
+  FILETIME created{}, exited{}, kernel{}, user{};
+  GetThreadTimes(GetCurrentThread(), &created, &exited, &kernel, &user);
+  const auto ticks = [](FILETIME time) { return int64_t{time.dwHighDateTime} << 32 | time.dwLowDateTime; };
+  return std::chrono::microseconds{(ticks(kernel) + ticks(user)) / 10};
+}
+
 }  // namespace tidemesh
