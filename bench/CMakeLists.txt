@@ -10,6 +10,7 @@ tidemesh_bench(frame_path tm_coding tm_wire tm_playout benchmark::benchmark_main
 tidemesh_bench(generation_size tm_coding tm_scenario)
 tidemesh_bench(soak tm_sim)
 tidemesh_bench(record_in_a_call tm_sim tm_judge)
+tidemesh_bench(tallies_in_a_call tm_sim tm_judge)
 tidemesh_bench(crowd tm_daemon)
 tidemesh_bench(past_calls tm_daemon)
 

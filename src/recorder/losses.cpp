@@ -39,7 +39,7 @@ const char* words_for(Loss loss) {
     case Loss::unknown_speech:
       return "this node has lost touch with their microphone, so what they say is unknown";
     case Loss::out_of_touch:
-      return "this node has lost touch with some members, and what they say meanwhile is not recorded";
+      return "this node has lost touch with some members, and does not know whether they have spoken";
     case Loss::out_of_meeting:
       return "this node is cut off or out of the meeting, and nobody else is recorded meanwhile";
     case Loss::node_silent:

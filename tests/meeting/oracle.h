@@ -35,6 +35,10 @@ class Oracle {
       return !seat->archive().has_body(write.id) ||
              (write.question != 0 && !poll_on(seat->log(), write.question));
     });
+    // Nobody can be told of a ballot whose question is given up.
+    std::erase_if(awaited_, [&](const Write& write) {
+      return write.question != 0 && !poll_on(seat->log(), write.question);
+    });
   }
   void note_ballot(const Seat& seat, EntryId question, EntryId batch) {
     const uint64_t revision = seat->history().ballots().papers_of(question, seat.id()).front().revision;
