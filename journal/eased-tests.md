@@ -235,5 +235,6 @@ Their author changed these, and nobody else has read the changes. [The recording
 | `IsNotSureIfAMajorityOfTheKeepersHasBeenOutOfTouch` | Replaced. Two listeners who go together exit 3, with no majority among them. Once they are back with nothing said, it exits 0. | `LearnsOfAStrangerWhoCameSpokeAndWentBeyondACut` plays what it feared. |
 | a frozen page, a hung feed and a paused `publish`, in `slow_recorder_test` | Exit 3, from 1. | Nobody knows whether they spoke. |
 | `FailsIfAPageFreezesForASecondInMidSpeech`, `broken_speech_test`, `stalled_feed_test`, `aftermath_test`, `silences_test` | Deleted. | They tested the deleted guesses. A client now tells of its own holes: `page.units`, `page.guest_recorded`, `AFeedsTally`. |
+| the oracle | Eased: when the organiser carries on, it also forgets ballots that were still pending on a question which that gives up. | At seed 620335 no disk had the question any more. It took the ballot for confirmed, which no command or page could have said. |
 | the five `known.` tests on speech | They are ordinary tests, and their ffmpeg says goodbye. | |
 | three of `LostTouch`, one of `Guests`, `PeopleOfAClientWhoSpeak`, one of `ATranscriber` | They ask for unknown spans, and not for a count of lost links. The first three are in `ARecordersNode`. | |

@@ -52,8 +52,10 @@ export const warnings = {
     "el archivo tiene {count} s sin imagen: este programa se demoró, o {why}",
   "this node is cut off or out of the meeting, and nobody else is recorded meanwhile":
     "este nodo está desconectado o fuera de la reunión, y entretanto no se graba a nadie más",
-  "this node has lost touch with some members: if they are still there, what they say meanwhile is not recorded":
-    "este nodo perdió el contacto con algunos miembros: si siguen ahí, lo que digan entretanto no se graba",
+  "this node has lost touch with some members, and does not know whether they have spoken":
+    "este nodo perdió el contacto con algunos miembros y no sabe si han hablado",
+  "this node has lost touch with their microphone, so what they say is unknown":
+    "este nodo perdió el contacto con su micrófono, así que no se sabe qué dice",
   "the working groups": "los grupos de trabajo",
   "whether {who} interprets": "si {who} interpreta",
 } as const;
