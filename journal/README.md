@@ -156,7 +156,8 @@ All the other entries follow, by subject.
 - [bytes](bytes.md): headers, control traffic and packing.
 - [page-tiles](page-tiles.md): forty tiles at thirty frames a second.
 - [page-fit](page-fit.md): where a browser's time goes, what a busy page sheds, and speaker view.
-- [sharp-speaker](sharp-speaker.md): 720 lines for whoever has the floor, why it is still VP8, and clips.
+- [sharp-speaker](sharp-speaker.md): 720 lines for whoever has the floor, VP9, and clips.
+- [speech-thread](speech-thread.md): how speech reaches the loudspeaker without the page's thread.
 - [page-effects](page-effects.md): noise suppression and background blur, fetched from the meeting itself.
 - [many-microphones](many-microphones.md): sources flood their levels, and only the loudest send.
 - [bounded-control](bounded-control.md): relays by need, steady subscriptions and a limit on links; hours of churn.

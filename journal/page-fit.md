@@ -88,9 +88,8 @@ The old page in Firefox, on two cores, showed 5 frames a second and played 91% o
 Mouth to ear was not measured again. The margin can add up to 75 ms where packets keep coming late, and a page that sheds takes the usual audio buffer, which adds 27.
 
 ## In the way
-- **Speech still passes through the page's thread:** twice for a member, and three times for a guest. A worker for the decoder alone would leave the first of those, and so every stall.
-  The socket or the data channel must move too. Many tests spoil those from the page, so they would have to move with it. It was not built.
 - **A node cannot be asked for fewer layers,** so frames beyond 15 a second are fetched and then left out.
-- **A member always encodes its full video.** Only a guest is told that nobody watches it.
-- A guest checks each frame with three or four calls to WebCrypto, each a hop to the pool and back. Hashing and decrypting in the decoder's WebAssembly might save 0.1 core.
+- **A member always encodes its full video,** for 0.12 core. Only a guest is told that nobody watches it. That is all that a member's speaker view lacks on a busy host.
+- We had guessed that hashing and decrypting in the decoder's WebAssembly would save a guest 0.1 core. A profile gives them 0.02. The signatures take 0.08, and posting frames to the page 0.04.
+- Firefox has no track generator, so it converts each picture on the way to a canvas. It cannot show forty tiles on two cores, and sheds.
 - Page tests choose the gallery and turn shedding off, since a busy test machine is a busy computer. `stage.test.ts` plays the defaults, and hides the real lag from the page.

@@ -1,8 +1,8 @@
 # A sharp speaker, and clips
 
-**Decision:** whoever has the floor or the spotlight sends 720 lines, at the same 400 kbit/s, still as VP8. A shared clip is sent as video, under a mark in the screen's own format.
+**Decision:** whoever has the floor or the spotlight sends 720 lines, at the same 400 kbit/s. Chromium sends VP9. A shared clip is sent as video, under a mark in the screen's own format.
 
-## The codec
+## The codec, at first
 `web/bench/codecs.ts`, with Chromium's encoders as the page sets them, at 400 kbit/s. Luma PSNR against the 720-line source; one run each, on a busy host.
 Both clips are made from Debian's `forensics-samples-files`: a webcam's face, enlarged, on a still room with faint noise; and a dog, filmed by hand.
 
@@ -26,7 +26,44 @@ AV1 is better by 2 dB at half of the processor, and we did not take it:
 - As far as we know, Safari decodes AV1 only in recent hardware. We have none to try. A viewer without it would see no full picture at all.
 - The frame's seal has two bits for the codec, all taken. And the page and the recorder read a frame's size before they decode it, which needs a parser for each codec.
 
-VP9 for every camera has only the last of these against it, and is the next thing to build. Doing without layers gains as much, but then every lost frame holds the picture.
+VP9 for every camera has only the last of these against it. Doing without layers gains as much, but then every lost frame holds the picture.
+
+## VP9
+Neither face was kept, so the clips were made again. The face is `movie-hello.mp4` at 140,84, 188 pixels square, enlarged to 700, forwards and backwards, on `IMG_1054.JPG` at half of its lines, with `noise=alls=2`.
+That street is harder than either room. So the goal, from 41.2 to 44 dB, is read here as **2.8 dB more than VP8 at 360 lines**. One run each.
+
+| at 400 kbit/s | face, dB | by hand, dB | the face's first key frame | cores |
+| --- | --- | --- | --- | --- |
+| VP8, 360 lines | 35.7 | 42.1 | 4 KB | 0.11 |
+| VP8, 720 | 37.7 | 42.1 | 12 | 0.38 to 0.66 |
+| the same at a variable rate | 37.9 | | 12 | |
+| the same, with the rate set anew for each layer (it spent 463) | 38.6 | | 12 | |
+| **VP9, 360** | **36.6** | **42.6** | 10 | 0.13 |
+| the same at a variable rate (424) | 36.9 | 42.9 | 21 | 0.11 |
+| VP9, 720 | 37.7 | 42.6 | 10 | 0.33 to 0.38 |
+| the same in two layers | 38.3 | | 10 | |
+| **the same at a variable rate (412)** | **38.6** | **43.1** | 18 | 0.40 |
+| the same with our own quantizers, slowly steered | 39.2 | | 15 | 0.32 |
+| the same, with key frames of any size | 40.3 | | 55 | |
+| the same, steered fast enough for a cut, in two tunings | 38.3, 38.2 | 41.7, 42.8 | 15 | 0.35 |
+| AV1, 720 | 39.5 | 43.6 | 11 | 0.34 |
+| the same with our own quantizers | 39.9 | | 12 | 0.32 |
+
+So the face gains 2.9 dB, and a picture that all moves gains 1.0. Through a real page, two nodes and `watch`, the face went from 38.0 dB at 385 kbit/s, as VP8 with 720 lines, to **39.4 at 391**.
+On the first face that would be about 44.5, which we could not measure.
+
+- **We had guessed that the codec alone would do it.** At a constant rate it gained nothing on this face. What gains is how the bytes are shared out among frames.
+- Choosing each frame's quantizer looked best, until the control had to follow a cut from a still picture to a moving one. Then it lost to the library's own (`patches/own-quantizer.patch`).
+  Chromium's quantizer also runs to 255, and not to the 63 that we first gave it.
+- Giving the base layer's pictures longer durations changed nothing, and `contentHint: "text"` lost 0.5 dB.
+- A variable rate nearly doubles key frames, and the node allows 12 to 30 KB. So only 720 lines have it, and they give it up before any lines. A camera with under 4 Mbit/s of upload thus gains little.
+- Firefox encodes VP9 with exact layers too. But it took 0.19 core for 360 lines, against 0.11, so it stays with VP8. Safari does too, since we cannot try it.
+- Thumbnails stay VP8. `watch` takes only the video, which keeps one codec through every change of size.
+
+The seal's flags had two bits for the codec. The third is in the number that follows them, which a page's frame has anyway.
+
+A VP9 frame may name a size though it is no key frame. And libvpx takes any bytes that follow a frame for another, which only decoding could find.
+So the page reads the first header, and adds an index that names one frame. `publish` takes no VP9 for that reason: a feed's may hold hidden frames.
 
 ## Who is watched large?
 No viewer tells a source how large it shows it. But every page chooses its speaker by one rule, so a page applies that rule to itself. It cannot know of a pin.

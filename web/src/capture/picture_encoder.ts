@@ -19,7 +19,7 @@ const BY_VP8 = [
   { codec: "vp8", ...LAYERED },
   { codec: "vp8", hardwareAcceleration: "no-preference" },
 ] as const;
-// Chromium's VP9 gains up to 1.4 dB, and encodes 720 lines on two thirds of the processor. Firefox's takes nearly twice
+// Chromium's VP9 gains up to 1.4 dB at 720 lines, for no more of the processor. Firefox's takes nearly twice
 // the processor of its VP8. Thumbnails are decoded forty at a time, and stay VP8. See journal/sharp-speaker.md.
 const BY_VP9 = "userAgentData" in navigator ? [{ codec: VP9, ...LAYERED }] : [];
 const WAYS = { video: [...BY_VP9, ...BY_VP8], thumbnail: BY_VP8 };
