@@ -23,11 +23,21 @@ route add default dev here
 """
 FLAGS = ("--headless --no-sandbox --remote-debugging-pipe --disable-background-networking --window-size=1400,900 "
          "--use-fake-device-for-media-stream --use-fake-ui-for-media-stream --lang=en")
-# It counts the frames of sound that the page decodes, and the longer packets that come by a field line's voice channel.
+# It counts the frames of sound that a guest's page decodes, on its speech's thread, and the longer packets that come
+# by a field line's voice channel.
 TAPS = """
 window.decoded = window.bridged = 0;
-const {decode} = AudioDecoder.prototype, {createDataChannel} = RTCPeerConnection.prototype;
-AudioDecoder.prototype.decode = function (chunk) { decoded++; decode.call(this, chunk); };
+const {createDataChannel} = RTCPeerConnection.prototype;
+const inWorker = () => {
+  const {decode} = AudioDecoder.prototype;
+  AudioDecoder.prototype.decode = function (chunk) { postMessage("decoded"); decode.call(this, chunk); };
+};
+window.Worker = new Proxy(Worker, {construct(Thread, [address, options]) {
+  if (!address.includes("AudioDecoder")) return new Thread(address, options);
+  const worker = new Thread(address + encodeURIComponent(`;(${inWorker})()`), options);
+  worker.addEventListener("message", (event) => event.data === "decoded" && (decoded++, event.stopImmediatePropagation()));
+  return worker;
+}});
 RTCPeerConnection.prototype.createDataChannel = function (...given) {
   const channel = createDataChannel.apply(this, given);
   if (channel.id === 9) channel.addEventListener("message", ({data}) => bridged += data.byteLength > 60);

@@ -6,7 +6,7 @@ import { test } from "node:test";
 import type { Page } from "playwright-core";
 import { button } from "./harness/browser";
 import { shoot } from "./harness/cameras";
-import { startGallery, watchGallery } from "./harness/gallery";
+import { CAMERAS, startGallery, watchGallery } from "./harness/gallery";
 import { LOSE_2_PERCENT, spoilNetwork } from "./harness/guests";
 import { stop, waitedForCoreMs } from "./harness/nodes";
 import { eventually } from "./harness/patience";
@@ -18,16 +18,35 @@ const LEAST_OF_EACH = 0.9;
 // Every frame was still played when a host waited for a core for three quarters of the time.
 const STARVED_ABOVE = 0.75;
 
-/** Runs in the page. From now on, one in ten of the frames that it is sent has a bit turned over. */
-function spoilFrames(): void {
-  const data = Object.getOwnPropertyDescriptor(MessageEvent.prototype, "data")!.get!;
-  Object.defineProperty(MessageEvent.prototype, "data", {
-    get() {
-      const message = data.call(this);
-      const bytes = message instanceof ArrayBuffer && this.target.id === 1 ? new Uint8Array(message) : null;
-      if (bytes?.[0] === 3 && Math.random() < 0.1)
-        bytes[bytes.length - 1 - Math.floor(100 * Math.random())]! ^= 1;
-      return message;
+declare global {
+  interface Window {
+    /** From now on, one in ten of the frames that the page is sent has a bit turned over. */
+    spoilFrames(): void;
+  }
+}
+
+/** Runs in the page, before its own script. Frames are read on the decoder's thread, which no driver reaches in Firefox. */
+function installSpoiler(): void {
+  const inWorker = (): void => {
+    let spoils = false;
+    addEventListener("message", ({ data }) => (spoils ||= !!data.spoils));
+    const data = Object.getOwnPropertyDescriptor(MessageEvent.prototype, "data")!.get!;
+    Object.defineProperty(MessageEvent.prototype, "data", {
+      get() {
+        const message = data.call(this);
+        const bytes = message instanceof ArrayBuffer && this.target.id === 5 ? new Uint8Array(message) : null;
+        if (spoils && bytes?.[0] === 3 && Math.random() < 0.1)
+          bytes[bytes.length - 1 - Math.floor(100 * Math.random())]! ^= 1;
+        return message;
+      },
+    });
+  };
+  window.Worker = new Proxy(Worker, {
+    construct(Thread, [address, options]) {
+      if (!address.includes("create_member")) return new Thread(address, options);
+      const worker = new Thread(address + encodeURIComponent(`;(${inWorker})()`), options);
+      window.spoilFrames = () => worker.postMessage({ spoils: true });
+      return worker;
     },
   });
 }
@@ -75,10 +94,10 @@ test("forty cameras", async (t) => {
     await t.test(
       `a guest in ${browser} plays 98% of frames, and none that has been tampered with`,
       async (t) => {
-        const page = await watchGallery(t, browser, link);
+        const page = await watchGallery(t, browser, link, CAMERAS, installSpoiler);
         const share = await firstValidShare(page);
         assert(isEnough(share), `only ${JSON.stringify(share)} were played`);
-        await page.evaluate(spoilFrames);
+        await page.evaluate(() => window.spoilFrames());
         assert((await judge(page)).mean < 0.95);
       },
     );

@@ -4,7 +4,7 @@ import assert from "node:assert/strict";
 import { test } from "node:test";
 import { setTimeout as sleep } from "node:timers/promises";
 import { ADA, BEN, browserOf, joinAs } from "./harness/browser";
-import { guestLink, invitationOf, startMember } from "./harness/guests";
+import { decoderOf, guestLink, invitationOf, startMember } from "./harness/guests";
 import { hears } from "./harness/senses";
 
 /** Runs on the decoder's thread: bundles and mixes lose all that they hold, and all else still comes. */
@@ -38,9 +38,6 @@ for (const speakerHosts of [true, false])
     await sleep(4000);
     const warning = ben.getByText("Cannot hear Ada");
     assert.equal(await warning.count(), 0);
-    await ben
-      .workers()
-      .find((each) => each.url().includes("create_member"))!
-      .evaluate(loseMedia);
+    await decoderOf(ben).evaluate(loseMedia);
     await warning.first().waitFor();
   });

@@ -35,11 +35,13 @@ export async function watchGallery(
   browser: "chromium" | "firefox",
   link: string,
   count = CAMERAS,
+  script?: () => void,
 ): Promise<Page> {
   const page =
     browser === "chromium"
       ? await openTab(await launch(owner))
       : ((await openFirefox(owner)) as unknown as Page);
+  if (script) await (page.addInitScript ?? Reflect.get(page, "evaluateOnNewDocument")).call(page, script);
   await enterGallery(page, browser, link, count, { width: 1440, height: 810 });
   return page;
 }

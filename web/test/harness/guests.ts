@@ -4,6 +4,7 @@ import assert from "node:assert/strict";
 import { createSocket, type Socket } from "node:dgram";
 import { join } from "node:path";
 import { pathToFileURL } from "node:url";
+import type { Page, Worker } from "playwright-core";
 import { execute, program, scratchFolder, startNode, tidemesh } from "./nodes";
 import type { Owner } from "./patience";
 
@@ -78,3 +79,7 @@ export const invitationOf = async ({ state }: MemberNode): Promise<string> =>
 /** The page as a file on the disk. */
 export const guestLink = (invitation: string): string =>
   `${pathToFileURL(program("tidemesh-guest.html"))}#${invitation}`;
+
+/** The thread on which a guest's page reads its host's media. Its address is its script. */
+export const decoderOf = (page: Page): Worker =>
+  page.workers().find((each) => each.url().includes("create_member"))!;
