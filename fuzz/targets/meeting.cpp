@@ -178,6 +178,7 @@ std::vector<Bytes> seeds() {
                                                 Rooms{{}, {"a", ""}, true},
                                                 Assignments{{}, 1, 1, {{audience::name_of(victim), 1}}},
                                                 Interpreter{{}, victim, "es"},
+                                                Deadline{{}, 300},
                                                 RoomChoice{{}, 1, 1, 2},
                                                 LanguageChoice{{}, "es"},
                                                 OwnRegion{{}, "Lima"},

@@ -67,7 +67,10 @@ void Transcriber::handle(const api::Frame& frame) {
     speech_.note_missed({frame.source, frame.stream, frame.number, frame.number});
 }
 
-void Transcriber::handle(const Status& status) { speech_.note_status(now_, status); }
+void Transcriber::handle(const Status& status) {
+  lag_ = std::max(lag_, status.deadline + kSpeechSlack);
+  speech_.note_status(now_, status);
+}
 
 void Transcriber::handle(const api::MeetingState& notice) {
   const auto state = nlohmann::json::parse(notice.json);

@@ -45,8 +45,7 @@ GuestPort::GuestPort(asio::io_context& io, const Address& bound, Node& node, std
                   return endpoint_.is_proven({from, true});
                 }}),
       can_take_(std::bind_front(&GuestPort::has_room, this)),
-      bridge_(node.guests(), node.invitation(0).deadline,
-              std::bind_front(&webrtc::Endpoint::association, &endpoint_)),
+      bridge_(node.guests(), std::bind_front(&webrtc::Endpoint::association, &endpoint_)),
       chores_(kChoreGap, host_now()),
       handshakes_(io) {
   endpoint_.shake_hands_by([this](std::function<void()> work, std::function<void(Instant)> then) {

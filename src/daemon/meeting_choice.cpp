@@ -35,8 +35,8 @@ Result<std::optional<Known>> hosted_before(const NodeOptions& options, std::vect
   }
   if (options.deadline && *options.deadline != found->invitation.deadline) {
     return fail(
-        "the meeting that this node hosts has a deadline of {:.0f} ms, which cannot change; add --new for "
-        "another",
+        "the meeting that this node hosts began with a deadline of {:.0f} ms; leave that flag out and "
+        "use `tidemesh chair deadline`, or add --new for another",
         to_ms(found->invitation.deadline));
   }
   if (options.proves_deadline && !found->invitation.proves_deadline) {

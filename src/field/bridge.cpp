@@ -54,8 +54,8 @@ struct Bridge::Line {
   }
 };
 
-Bridge::Bridge(guest::Guests& guests, Duration deadline, AssociationOf association_of, std::launch launch)
-    : guests_(guests), deadline_(deadline), association_of_(std::move(association_of)), launch_(launch) {}
+Bridge::Bridge(guest::Guests& guests, AssociationOf association_of, std::launch launch)
+    : guests_(guests), association_of_(std::move(association_of)), launch_(launch) {}
 Bridge::~Bridge() = default;
 
 void Bridge::handle(Instant now, GuestId id, const webrtc::Message& message) {
@@ -87,7 +87,7 @@ void Bridge::open(Instant now, GuestId id) {
   association->send({guest::api_channel, Bytes(4, UINT8_MAX)});  // all that follows there is deflated
   if (lines_.empty()) {
     mixing_ = {};  // that for the last lines, which is not waited for when they go
-    voice_ = std::make_unique<RoomVoices>(now, deadline_);
+    voice_ = std::make_unique<RoomVoices>(now, guests_.deadline());
     voice_due_ = now;
   }
   lines_.emplace(id, std::make_unique<Line>());
@@ -135,8 +135,8 @@ void Bridge::tend(Instant now) {
     send_voice(now);
     follow_screens();
   }
-  if (voice_ && now > voice_->next_due() + kMostBehind) {
-    voice_ = std::make_unique<RoomVoices>(now, deadline_);
+  if (voice_ && (now > voice_->next_due() + kMostBehind || voice_->lag() != guests_.deadline())) {
+    voice_ = std::make_unique<RoomVoices>(now, guests_.deadline());
     std::erase_if(speech_, [&](const PlayFrame& frame) { return frame.play_by < now; });
   }
   if (voice_ && now >= voice_->next_due()) begin_mixing();

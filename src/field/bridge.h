@@ -19,8 +19,7 @@ class Bridge {
   using AssociationOf = std::function<webrtc::Sctp*(guest::GuestId)>;
 
   // With `std::launch::deferred` there is no other thread, as a simulated clock needs.
-  Bridge(guest::Guests& guests, Duration deadline, AssociationOf association_of,
-         std::launch launch = std::launch::async);
+  Bridge(guest::Guests& guests, AssociationOf association_of, std::launch launch = std::launch::async);
   Bridge(const Bridge&) = delete;
   ~Bridge();
 
@@ -56,7 +55,6 @@ class Bridge {
   void follow_screens();
 
   guest::Guests& guests_;
-  Duration deadline_;
   AssociationOf association_of_;
   std::map<guest::GuestId, std::unique_ptr<Line>> lines_;
   std::launch launch_;

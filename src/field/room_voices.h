@@ -11,6 +11,7 @@ class RoomVoices {
   using Listeners = std::map<AudienceId, std::vector<PeerId>>;  // by their rooms
 
   RoomVoices(Instant now, Duration lag) : lag_(lag) { mixes_.try_emplace(AudienceId::main_room, now, lag); }
+  Duration lag() const { return lag_; }
 
   Instant next_due() const { return mixes_.at(AudienceId::main_room).next_due(); }
   // Takes that speech, and makes the next frame of each.

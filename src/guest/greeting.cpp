@@ -20,10 +20,11 @@ void Guests::greet(GuestId id, Guest& guest, const Hello& hello) {
   }
   if (guest.greeted && guest.is_outdated != (hello.version != kVersion)) return;
   guest.is_outdated = hello.version != kVersion;
-  guest.greeted = true;
+  const bool is_first = !std::exchange(guest.greeted, true);
   guest.open_only = hello.open_only;
   if (!guest.hosting) guest.extension = hello.extension;
   send_greeting(id, guest);
+  if (is_first && has_new_deadline_ && !guest.is_outdated) tell(id, NewDeadline{context_.deadline});
 }
 
 void Guests::answer(Instant now, GuestId id, Guest& guest, Ping ping) {

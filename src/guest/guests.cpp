@@ -71,6 +71,15 @@ void Guests::handle(Instant now, GuestId id, Request request) {
       request);
 }
 
+void Guests::follow_deadline() {
+  has_new_deadline_ = true;
+  pods_->set_deadline(context_.deadline);
+  for (auto& [id, guest] : guests_) {
+    guest.intake.key_frames.clear();
+    if (guest.greeted && !guest.is_outdated) tell(id, NewDeadline{context_.deadline});
+  }
+}
+
 size_t Guests::count() const {
   return static_cast<size_t>(
       std::ranges::count_if(guests_, [](const auto& each) { return each.second.is_here(); }));

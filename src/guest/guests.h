@@ -128,6 +128,9 @@ class Guests {
   void forward(Instant now, const PeerId& signer, StreamId stream, FrameNumber number,
                const PlainFrame& frame, const ClockInterval& clock);
   void handle(const MeshEvent& event);
+  // The context has another.
+  void follow_deadline();
+  Duration deadline() const { return context_.deadline; }
   // Who may be seen and heard has changed.
   void invalidate();
   // Brings wanted() up to date, and says whether it has changed.
@@ -414,7 +417,8 @@ class Guests {
   Instant short_at_ = kLongAgo;
   double squeeze_ = 0;  // the share of the seats' room that dropped frames have shown not to be there
   bool stale_ = false;
-  size_t guests_cameras_ = 0;  // in the whole meeting
+  bool has_new_deadline_ = false;  // than the invitation's, or has had
+  size_t guests_cameras_ = 0;      // in the whole meeting
   size_t watches_in_tick_ = 0;
   size_t sent_bytes_ = 0;    // since the last tick
   size_t probed_bytes_ = 0;  // of those, what will not last and so needs nothing set aside

@@ -236,6 +236,7 @@ Bytes encode(Notice notice) {
                         },
                         [&](const PodWord& m) { out.bytes(m.bytes); },
                         [&](LoadWanted m) { out.u8(m.packets); },
+                        [&](NewDeadline m) { write_us(out, m.time); },
                         [&](const Padding& m) {
                           bytes.assign(m.bytes, UINT8_MAX);
                           bytes.at(1) = kVersion;

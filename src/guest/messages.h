@@ -223,9 +223,14 @@ struct Padding {
   size_t bytes = 2;
 };
 
+// A chair has changed it. A host that says nothing goes by the invitation.
+struct NewDeadline {
+  Duration time{};
+};
+
 using Notice = std::variant<Greeting, Pong, Answer, Media, Target, KeyWanted, Receipt, Company, Proof, Word,
                             Ground, DrawKey, SourceKey, Refer, LaneTerms, OwnOrders, HoldSpeech,
-                            stripe::Shortfall, PodWord, LoadWanted, Padding>;
+                            stripe::Shortfall, PodWord, LoadWanted, Padding, NewDeadline>;
 
 Bytes encode(const Request& request);
 Bytes encode(Notice notice);

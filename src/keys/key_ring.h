@@ -28,6 +28,7 @@ class KeyRing {
   };
 
   KeyRing(const Seed& meeting_secret, Duration deadline) : secret_(meeting_secret), deadline_(deadline) {}
+  void set_deadline(Duration deadline) { deadline_ = deadline; }
 
   bool has(const PeerId& source, RunTag run, KeyNumber number) const;
   bool holds_any_of(RunTag run) const { return sources_.contains(run); }

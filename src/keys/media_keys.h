@@ -45,6 +45,7 @@ class MediaKeys : public KeyCarrier {
     giver_.remind(now, to, run_of(stream), may_wait);
     courier_.remind(now, to, run_of(stream), may_wait);
   }
+  void follow_deadline() { ring_.set_deadline(context_.deadline); }
   void handle_gone(Peer peer) { giver_.forget(peer); }
   void handle_timeout(Instant now);
   Instant next_wake() const { return std::min(giver_.next_wake(), courier_.next_wake()); }

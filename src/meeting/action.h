@@ -32,6 +32,7 @@ struct Action {
     assign,
     recall,
     interpreter,
+    deadline,
     // For the organiser.
     appoint,
     dismiss,
@@ -43,8 +44,8 @@ struct Action {
   std::string who;  // an id, or the start of one or a name that fits only one person
   bool all = false;
   bool on = true;
-  std::string text;  // a message, a title, a question, a choice, a name to vouch for, a room or a language
-  int64_t count = 0;
+  std::string text;   // a message, a title, a question, a choice, a name to vouch for, a room or a language
+  int64_t count = 0;  // of places, rooms or milliseconds
   int64_t days = 30;
   Place place = Place::line;
   DoorMode door = DoorMode::open;

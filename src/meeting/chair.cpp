@@ -31,7 +31,7 @@ bool has_lasting_date(const Body& order) {
 
 // Or it decides between two that have crossed.
 bool has_telling_date(const Body& order) {
-  return has_lasting_date(order) || is_any_of<Title, Spotlight, Places, Rooms, Interpreter>(order);
+  return has_lasting_date(order) || is_any_of<Title, Spotlight, Places, Rooms, Interpreter, Deadline>(order);
 }
 
 bool only_dates_the_record(const Entry* order) {

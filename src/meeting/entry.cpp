@@ -245,7 +245,8 @@ bool Entry::is_in_range() const {
   // What only old logs have, and what they could not.
   const bool is_old = term != 0 || as<OldLink>() || (as<Door>() && as<Door>()->mode != DoorMode::open);
   const bool is_new = as<Closing>() || as<Roll>() || as<Amendment>() || as<Redating>() || as<Question>() ||
-                      as<VoteClosed>() || as<Rooms>() || as<Assignments>() || as<Interpreter>();
+                      as<VoteClosed>() || as<Rooms>() || as<Assignments>() || as<Interpreter>() ||
+                      as<Deadline>();
   if (basis ? is_old || section() != Section::orders || basis->replaces.size() > Basis::kMostReplaced ||
                   basis->names.size() > Basis::kMostNames || basis->after_old > kLatestStamp + 1
             : is_new)
@@ -351,6 +352,7 @@ Subject Entry::subject() const {
                  [&](const Spotlight&) { return Subject{topic}; },
                  [&](const Captioner&) { return Subject{topic}; },
                  [&](const Rooms&) { return Subject{topic}; },
+                 [&](const Deadline&) { return Subject{topic}; },
                  [&](const Assignments& m) {
                    return Subject{topic, {}, m.rooms};
                  },

@@ -5,6 +5,7 @@
 
 #include "meeting/audience_kinds.h"
 #include "meeting/caption_kinds.h"
+#include "meeting/deadline_kind.h"
 #include "meeting/history_kinds.h"
 #include "meeting/keeping/kinds.h"
 #include "meeting/order_kinds.h"
@@ -14,33 +15,37 @@
 namespace tidemesh::meeting {
 
 // A frozen kind's number is its place in this list. Those that follow Unknown are Framed.
-using Body = std::variant<
-    Founding, Appointment, Title, Certificate, Removal, Door, OldLink, Mute, LowerHand, Spotlight,
-    CameraOrder, Places, Signal, Ticket, Chat, Visit, Departure, OldHosting, OldDismissal, Acquaintance,
-    Sighting, Tally, Dating, LostRemoval,
-    Unknown
-    // Who is in.
-    ,
-    Reappointment, Dismissal, Closing, Roll, Amendment, Redating, Badges, Register, Withdrawal, Goodbye,
-    Absence
-    // Who was there.
-    ,
-    Post, Redated, Attended, LastHeard, GuestVisits, Hosting, Unadmitted,
-    Miscounted
-    // Votes.
-    ,
-    Question, VoteClosed, TallyPage, Ballot,
-    Ballots
-    // What was said.
-    ,
-    Captioner, CaptionDraft,
-    Caption
-    // What is saved.
-    ,
-    Decided
-    // Who hears whom.
-    ,
-    Rooms, Assignments, Interpreter, RoomChoice, LanguageChoice, OwnRegion, PrivateWord, WordReceipt>;
+using Body = std::variant<Founding, Appointment, Title, Certificate, Removal, Door, OldLink, Mute, LowerHand,
+                          Spotlight, CameraOrder, Places, Signal, Ticket, Chat, Visit, Departure, OldHosting,
+                          OldDismissal, Acquaintance, Sighting, Tally, Dating, LostRemoval,
+                          Unknown
+                          // Who is in.
+                          ,
+                          Reappointment, Dismissal, Closing, Roll, Amendment, Redating, Badges, Register,
+                          Withdrawal, Goodbye,
+                          Absence
+                          // Who was there.
+                          ,
+                          Post, Redated, Attended, LastHeard, GuestVisits, Hosting, Unadmitted,
+                          Miscounted
+                          // Votes.
+                          ,
+                          Question, VoteClosed, TallyPage, Ballot,
+                          Ballots
+                          // What was said.
+                          ,
+                          Captioner, CaptionDraft,
+                          Caption
+                          // What is saved.
+                          ,
+                          Decided
+                          // Who hears whom.
+                          ,
+                          Rooms, Assignments, Interpreter, RoomChoice, LanguageChoice, OwnRegion, PrivateWord,
+                          WordReceipt
+                          // How late a frame may be.
+                          ,
+                          Deadline>;
 
 // Null if it has none.
 RollPage* roll_of(Body& body);

@@ -77,6 +77,7 @@ bool say_the_same(const Entry& a, const Entry& b) {
   if (a.as<Captioner>()) return a.as<Captioner>()->who == b.as<Captioner>()->who;
   if (a.as<Rooms>()) return &a == &b || (a.as<Rooms>()->names.empty() && b.as<Rooms>()->names.empty());
   if (a.as<Interpreter>()) return a.as<Interpreter>()->language == b.as<Interpreter>()->language;
+  if (a.as<Deadline>()) return a.as<Deadline>()->ms == b.as<Deadline>()->ms;
   if (a.as<Places>()) return a.as<Places>()->count == b.as<Places>()->count;
   if (a.as<CameraOrder>()) return a.as<CameraOrder>()->place == b.as<CameraOrder>()->place;
   return strictness_of(a) == strictness_of(b);

@@ -24,6 +24,7 @@ std::string describe(const Subject& subject) {
   if (subject.topic == kTopic<Captioner>) return "the captions";
   if (subject.topic == kTopic<Rooms>) return "the working groups";
   if (subject.topic == kTopic<Interpreter>) return "whether " + who + " interprets";
+  if (subject.topic == kTopic<Deadline>) return "the deadline";
   if (subject.topic == kTopic<Places>) return "the camera places";
   if (subject.topic == kTopic<Certificate>) return "the admission of " + who;
   if (subject.topic == kTopic<CameraOrder>) return "the camera of " + who;

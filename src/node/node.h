@@ -147,6 +147,8 @@ class Node {
   std::vector<MemberStatus> members(std::span<const Member* const> others) const;
   // A fresh invitation with up to `doors` members that are up and easy to reach. Three suit a person.
   Invitation invitation(size_t doors) const;
+  // The invitation's, unless a chair has ordered another.
+  Duration deadline() const;
   // What a host stores, and starts from after a restart: an invitation whose last doors may be open to this
   // node alone, and NodeConfig::earlier_nat.
   Invitation way_back(size_t doors) const;

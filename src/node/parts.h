@@ -26,7 +26,7 @@ namespace tidemesh {
 struct Node::Parts {
   Parts(NodeConfig from, Instant now);
 
-  Duration deadline() const { return config.invitation.deadline; }
+  Duration deadline() const { return deadline_in_force; }
   OwnTrack& track(Track which) { return tracks[static_cast<size_t>(which)]; }
   KeyFrameLimiter& key_frames(Track picture) { return picture == Track::video ? video_keys : thumbnail_keys; }
 
@@ -38,6 +38,7 @@ struct Node::Parts {
   bool is_played_here(AudienceId audience, Track track) const;
   bool is_meant_for_here(const Member& source, Track track) const;
   void follow_audiences(Instant now);
+  void follow_deadline();
   void follow_speakers(Instant now);
   Instant play_by(const DeliveredFrame& each) const;
   void play(Instant now, DeliveredFrame& each);
@@ -65,6 +66,7 @@ struct Node::Parts {
   std::vector<StreamStatus> stream_statuses(Instant now) const;
 
   NodeConfig config;
+  Duration deadline_in_force = config.invitation.deadline;
   Counters counters;
   std::deque<Event> events;
   std::vector<DeliveredFrame> delivered;

@@ -75,6 +75,19 @@ void Node::Parts::follow_audiences(Instant now) {
   unheard_speech.review_audiences(now);
 }
 
+// Most parts read it from their context. These keep it, or something that follows from it.
+void Node::Parts::follow_deadline() {
+  const auto* order = meeting.log().find<meeting::Deadline>();
+  const Duration ordered = order != nullptr ? order->time() : config.invitation.deadline;
+  if (std::exchange(deadline_in_force, ordered) == ordered) return;
+  uplink.set_deadline(ordered);
+  playout.set_deadline(ordered);
+  delivery->follow_deadline();
+  keys->follow_deadline();
+  guests->follow_deadline();
+  video_keys = thumbnail_keys = KeyFrameLimiter{ordered};
+}
+
 void Node::Parts::follow_speakers(Instant now) {
   while (const std::optional<SpeechLevels> levels = mesh.poll_levels()) speakers.handle(now, *levels);
   if (!speakers.refresh(now)) return;
@@ -123,6 +136,7 @@ void Node::Parts::follow_members(Instant now) {
     members_changed = true;
   }
   if (meeting.take_change()) {
+    follow_deadline();
     follow_audiences(now);
     speakers.invalidate();
     watch_list.invalidate();

@@ -46,6 +46,7 @@ std::set<PeerId> Handover::take_key_frames_wanted() {
 }
 
 Instant Handover::exchange_with(Recording& recording) {
+  recording.allow_for(deadline_);
   std::unique_lock lock{mutex_};
   for (const PeerId& source : recording.take_key_frames_wanted()) key_frames_wanted_.insert(source);
   auto scene = std::exchange(scene_, std::nullopt);

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <atomic>
 #include <mutex>
 #include <set>
 
@@ -14,6 +15,7 @@ class Handover {
   // False if it is dropped, behind a disk that has stalled.
   bool put(PlayFrame frame);
   void put(Losses losses);
+  void note_deadline(Duration deadline) { deadline_ = deadline; }
   // The node had nothing more at that time.
   void note_all_read(Instant at);
   std::set<PeerId> take_key_frames_wanted();
@@ -27,6 +29,7 @@ class Handover {
     std::map<PeerId, size_t> by_source;
   };
 
+  std::atomic<Duration> deadline_{};
   std::mutex mutex_;
   std::optional<std::pair<Scene, Instant>> scene_;
   std::vector<PlayFrame> frames_;

@@ -131,6 +131,7 @@ class Listener {
   void handle(MissedFrames missed) { gaps_.note_missed(missed); }
   void handle(api::UnknownSpeech unknown) { gaps_.note_unknown(unknown); }
   void handle(Status status) {
+    handover_.note_deadline(status.deadline);
     gaps_.note_status(status, watch_.cameras);
     silences_.note_status(api_now(), status);
     status_ = std::move(status);

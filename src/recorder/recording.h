@@ -22,8 +22,8 @@ class Recording {
   Recording(Movie& file, Box size, Instant start, Duration patience = 1h)
       : file_(file), size_(size), start_(start), patience_(patience) {}
 
-  // A longer deadline than the usual adds to kLag.
-  void allow_for(Duration deadline) { lag_ = kLag + std::max<Duration>(deadline - 150ms, 0ms); }
+  // A longer deadline than the usual adds to kLag, for good.
+  void allow_for(Duration deadline) { lag_ = std::max<Duration>(lag_, kLag + deadline - 150ms); }
   // For what is captured from then on.
   void set_scene(Scene scene, Instant from = kLongAgo);
   void add(PlayFrame frame);

@@ -45,7 +45,7 @@ struct DeliveryContext {
   const Tuning& tuning;
   std::vector<DeliveredFrame>& delivered;  // append the frames of watched streams here
   Seed secret;
-  Duration deadline;
+  const Duration& deadline;  // a chair may change it
   uint64_t seed;
   // The invitation's. NodeOptions::proves_deadline says what it gains, and why it is off.
   bool proves_deadline = false;
@@ -67,6 +67,9 @@ class Delivery {
   virtual void handle_gone(Peer peer) = 0;
   virtual void handle_timeout(Instant now) = 0;
   virtual Instant next_wake() const = 0;
+
+  // The context has another.
+  virtual void follow_deadline() {}
 
   virtual void request_key_frame(Instant, StreamId) {}
   // Whether anybody has asked for a key frame of that track since the last call.

@@ -109,11 +109,7 @@ SharedBytes forward_record(const Forward& order, const Bytes& symbol_record) {
 }  // namespace
 
 Distributor::Distributor(const DeliveryContext& context, Router& router, Mixer& mixer)
-    : context_(context),
-      router_(router),
-      mixer_(mixer),
-      redundancy_(usable(context.deadline)),
-      random_(context.seed + 1) {}
+    : context_(context), router_(router), mixer_(mixer), random_(context.seed + 1) {}
 
 void Distributor::push_symbol(Instant now, const StreamRoute& route, FrameSlot& slot, Symbol symbol) {
   // With its coefficients spelt out it would leave no room for seats. finish_frame() makes up for it.
@@ -227,8 +223,9 @@ size_t Distributor::spares_for(Instant now, const FrameSlot& slot, const Subscri
 double Distributor::worth_of(Instant now, const Recourse& recourse, const FrameSlot& slot,
                              const Subscriber& subscriber) const {
   const FrameHeader& header = slot.assembly->header();
-  return redundancy_.harm_of_shortfall(recourse) * importance_of(header.key, header.layer) *
-         subscriber.total_loss_weight() * subscriber.spares.discount(now) /
+  return Redundancy{usable(context_.deadline)}.harm_of_shortfall(recourse) *
+         importance_of(header.key, header.layer) * subscriber.total_loss_weight() *
+         subscriber.spares.discount(now) /
          (subscriber.symbol_price * size_in_symbols(slot.assembly->layout().symbol_bytes));
 }
 

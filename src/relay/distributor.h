@@ -59,7 +59,6 @@ class Distributor {
   Router& router_;
   Mixer& mixer_;
   FlowSender flow_{context_, router_};
-  const Redundancy redundancy_;
   Random random_;
 
   std::vector<const Subscriber*> addressees_;

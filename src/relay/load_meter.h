@@ -11,6 +11,7 @@ namespace tidemesh {
 class LoadMeter {
  public:
   LoadMeter(Duration deadline, Instant now) : deadline_(deadline), measured_at_(now) {}
+  void set_deadline(Duration deadline) { deadline_ = deadline; }
 
   struct Queued {
     size_t bytes;
@@ -46,7 +47,7 @@ class LoadMeter {
     Duration backlog{};  // that those met, in all
   };
 
-  const Duration deadline_;
+  Duration deadline_;
   Instant measured_at_;
   Tally tally_;
   uint64_t control_bytes_ = 0;  // until the last update

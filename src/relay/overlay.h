@@ -29,6 +29,7 @@ class Overlay : public Delivery {
     return std::min({router_.next_wake(), next_ask_, distributor_.flow().next_wake(), flows_.next_wake()});
   }
 
+  void follow_deadline() override { router_.set_deadline(usable(context_.deadline)); }
   void request_key_frame(Instant now, StreamId stream) override;
   bool poll_key_request(Track own) override {
     return router_.poll_key_request(stream_of(context_.mesh.self().run, own));

@@ -21,6 +21,7 @@ class Uplink {
  public:
   Uplink(Mesh& mesh, Counters& counters, std::optional<Rate> cap, std::optional<Rate> remembered,
          Duration deadline, Instant now);
+  void set_deadline(Duration deadline) { load_.set_deadline(deadline); }
 
   // No second carries more than the cap, nor than the line is found to.
   void set_cap(std::optional<Rate> cap);

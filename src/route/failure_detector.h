@@ -23,6 +23,7 @@ class FailureDetector {
   };
 
   FailureDetector(PeerHealth& health, Duration deadline) : health_(health), deadline_(deadline) {}
+  void set_deadline(Duration deadline) { deadline_ = deadline; }
 
   // `chance` is that of such a miss if the peer is sound. One that another member reports counts only if the
   // miss before had another `witness`, so that nobody can have a peer given up by itself.

@@ -36,6 +36,7 @@ class Router {
   StreamRoute* open_route(StreamId stream);
   void set_watched(std::span<const StreamId> streams);
 
+  void set_deadline(Duration deadline) { context_.failures.set_deadline(context_.deadline = deadline); }
   // What the router cannot measure itself: see RouteContext.
   bool is_gateway() const { return audience_.has_viewers(); }
   bool is_cut_under_way() const { return context_.cut_under_way; }

@@ -24,7 +24,7 @@ constexpr std::array kVerbs{"say",        "vote",      "whisper",    "room",    
                             "mute",       "unmute",    "lower_hand", "spotlight", "camera", "places",
                             "door",       "admit",     "remove",     "new_link",  "title",  "ask",
                             "close_vote", "captioner", "open_rooms", "assign",    "recall", "interpreter",
-                            "appoint",    "dismiss"};
+                            "deadline",   "appoint",   "dismiss"};
 constexpr std::array kDivisions{"evenly", "region", "hand", "choice"};
 constexpr std::array kKeyVerbs{"export_key", "import_key", "forget_key"};
 constexpr std::array kFlagVerbs{"present", "screen", "screen_only", "record"};  // from Kind::present on
@@ -146,8 +146,8 @@ Action take_action(Action::Verb verb, Fields& fields) {
   Action action{verb};
   const auto is_one_of = [&](auto... verbs) { return ((verb == verbs) || ...); };
   if (is_one_of(ask, say, title, whisper)) fields.take("text", action.text);
-  if (!is_one_of(vote, ask, close_vote, say, hand, places, door, new_link, title, room, listen, open_rooms,
-                 recall))
+  if (!is_one_of(vote, ask, close_vote, say, hand, places, deadline, door, new_link, title, room, listen,
+                 open_rooms, recall))
     fields.take("who", action.who);
   if (is_one_of(mute, unmute, lower_hand, admit)) fields.take("all", action.all);
   if (is_one_of(admit)) fields.take("in_doubt", action.in_doubt);
@@ -167,6 +167,7 @@ Action take_action(Action::Verb verb, Fields& fields) {
   if (verb == hand) fields.take("on", action.on);
   if (verb == camera) fields.choose("place", action.place, kPlaces);
   if (is_one_of(places, open_rooms)) fields.take("count", action.count);
+  if (verb == deadline) fields.take("ms", action.count);
   if (verb == door) fields.choose("door", action.door, kDoors);
   if (verb == admit) fields.take_name("name", action.text);
   if (verb == admit) fields.take("days", action.days);

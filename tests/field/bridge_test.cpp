@@ -79,7 +79,7 @@ class AFieldLine : public Guests {
   const Visitor* signer = &remote;
   Duration lead = 310ms;
   webrtc::Sctp hosts_end{1}, page{2};
-  field::Bridge bridge{host(), 150ms, [this](guest::GuestId) { return &hosts_end; }, std::launch::deferred};
+  field::Bridge bridge{host(), [this](guest::GuestId) { return &hosts_end; }, std::launch::deferred};
   Wire up, down;
   std::map<const Wire*, int> packets;
   sound::Tone tone{400, 0.2F, 8000};

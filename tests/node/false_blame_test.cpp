@@ -51,7 +51,8 @@ struct FalseBlame : Rig {
   Counters counters;
   std::vector<DeliveredFrame> delivered;
   Uplink uplink{mesh, counters, std::nullopt, std::nullopt, 150ms, now()};
-  const DeliveryContext lent{mesh, uplink, counters, tuning, delivered, Seed{1}, 150ms, 1};
+  const Duration deadline = 150ms;
+  const DeliveryContext lent{mesh, uplink, counters, tuning, delivered, Seed{1}, deadline, 1};
   Router router{mesh, counters, tuning, 150ms, 1, now()};
   FlatMap<StreamId, StreamFrames> streams;
   Mixer mixer{lent, router.wards(), streams};

@@ -134,7 +134,7 @@ void Hub::echo(const ApiSession& publisher, const api::Publish& published, Insta
                                number,
                                published.info,
                                api_clock_.to_api(handed_at),
-                               api_clock_.to_api(handed_at + deadline_),
+                               api_clock_.to_api(handed_at + node_.deadline()),
                                {published.data.begin(), published.data.end()},
                                node_.meeting().placement().audience_of(node_.id())});
   }

@@ -29,11 +29,7 @@ class Hub {
     std::function<void()> read_date = [] {};  // a request can come before the first turn after a sleep
   };
   Hub(Node& node, Host host)
-      : node_(node),
-        host_(std::move(host)),
-        deadline_(node.invitation(0).deadline),
-        presence_(node.meeting()),
-        engines_(node.meeting()) {}
+      : node_(node), host_(std::move(host)), presence_(node.meeting()), engines_(node.meeting()) {}
 
   // For the loop.
   void deliver(const Event& event);  // a frame's times are on the API's clock by now
@@ -111,7 +107,6 @@ class Hub {
   std::filesystem::path own_socket_;
   Host host_;
   std::optional<WebDoors> web_doors_;
-  Duration deadline_;
   Presence presence_;
   EngineWatch engines_;
   ApiClock api_clock_;

@@ -446,6 +446,8 @@ void add_chair(const AddCommand& add, NodePaths paths) {
       .who()
       .choice("place", {"presenter", "line", "barred"});
   order("places", "Say how many cameras may send").number("count", "40 until you say otherwise");
+  order("deadline", "Say how late a frame may be, for everybody, from now on")
+      .number("ms", "20 to 2000. It outlasts the call");
   order("door", "Say who else may come in")
       .choice("door", {"open", "waiting-room", "locked"})
       .flag("--now", "now", true, "Close it though this node has long waited for orders that do not come");

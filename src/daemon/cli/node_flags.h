@@ -3,12 +3,13 @@
 #include <CLI/App.hpp>
 
 #include "daemon/options.h"
+#include "meeting/deadline_kind.h"
 
 // The flags that fill in NodeOptions. `options` must outlive the parsing.
 namespace tidemesh {
 
 // The shortest and the longest that a new meeting may have.
-inline constexpr std::pair kDeadlinesMs{20, 2000};
+inline constexpr std::pair kDeadlinesMs{meeting::Deadline::kLeastMs, meeting::Deadline::kMostMs};
 
 void add_network_flags(CLI::App& command, NodeOptions& options);
 // For any command that runs a node; the network flags are among them.

@@ -65,7 +65,7 @@ const char* describe(DeadlineBasis basis) {
 
 std::string describe_state(const StreamStatus& stream) {
   if (!stream.deadline_needed) return describe(stream.state);
-  return fmt::format("{}; a meeting hosted with --deadline-ms {:.0f} would bring it back",
+  return fmt::format("{}; a chair's `tidemesh chair deadline {:.0f}` would bring it back",
                      describe(stream.state), to_ms(*stream.deadline_needed));
 }
 

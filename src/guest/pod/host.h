@@ -42,6 +42,7 @@ class Host {
   };
 
   Host(Duration deadline, const Seed& secret) : deadline_(deadline), keys_(secret) {}
+  void set_deadline(Duration deadline) { deadline_ = deadline; }
 
   // False if it is malformed.
   bool handle_word(Instant now, GuestId from, ByteView bytes);
@@ -145,7 +146,7 @@ class Host {
   void review_lines(Instant now);
   void note_fate(Instant now, const Guest& guest, const Copy& copy, bool came);
 
-  const Duration deadline_;
+  Duration deadline_;
   SecretSource keys_;
   IdMap<GuestId, Guest> guests_;  // who have consented
   std::vector<Pod> pods_;
