@@ -1,5 +1,6 @@
 #pragma once
 
+#include "base/time.h"
 #include "meeting/order_kinds.h"
 
 namespace tidemesh::meeting {

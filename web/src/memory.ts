@@ -12,7 +12,13 @@ export interface Choices {
   /** When the user's hand was last known to be up, by the wall clock. */
   handUpAt: number;
   /** What is in the chat's box, and the messages that no node has confirmed. */
-  draft: { meeting: string; text: string; audience?: number; held?: { id: string; typed: string }; letters?: Letter[] };
+  draft: {
+    meeting: string;
+    text: string;
+    audience?: number;
+    held?: { id: string; typed: string };
+    letters?: Letter[];
+  };
   /** The captions that were typed and may not be saved, each with when it was begun by the wall clock. */
   captionSheets: {
     id: string;
@@ -43,6 +49,8 @@ export interface Choices {
   blursBackground: boolean;
   captions: boolean;
   fieldLine: boolean;
+  /** A far partner's. */
+  extensionMs: number;
   /** Only once the user has used the switch. */
   language: string;
   /** The upload cap to go back to when Audio only ends. */

@@ -44,6 +44,10 @@ TM_EXPORT(start) void start(double now, double deadline) {
   state().inbox = std::make_unique<GuestInbox>(state().events, from_ms(deadline), instant(now));
 }
 
+TM_EXPORT(set_deadline) void set_deadline(double deadline, double extension) {
+  state().inbox->set_deadline(from_ms(deadline), from_ms(extension));
+}
+
 // The input is a host's message. `member` is null unless the guest is in that host's pod.
 TM_EXPORT(take) void take(double now, uint32_t line, double ahead, pod::Member* member) {
   for (const RelayOrder& order : state().inbox->take(instant(now), line, from_ms(ahead) + 1us, input())) {

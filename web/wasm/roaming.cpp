@@ -65,6 +65,8 @@ TM_EXPORT(create) Choice* create(double deadline_ms, uint32_t seed) {
   return new Choice{from_ms(deadline_ms), seed};
 }
 
+TM_EXPORT(set_deadline) void set_deadline(Choice* choice, double ms) { choice->set_deadline(from_ms(ms)); }
+
 TM_EXPORT(add_links_doors) void add_links_doors(Choice* choice) {
   for (const Door& door : given_doors()) choice->add_links_door(door);
 }
@@ -90,7 +92,7 @@ TM_EXPORT(doors_worth_keeping) void doors_worth_keeping(const Choice* choice) {
   for (const DoorId door : choice->doors_worth_keeping()) out.u32(door);
 }
 
-TM_EXPORT(create_lane) Lane* create_lane() { return new Lane; }
+TM_EXPORT(create_lane) Lane* create_lane(double extension) { return new Lane{from_ms(extension)}; }
 TM_EXPORT(destroy_lane) void destroy_lane(const Lane* lane) { delete lane; }
 
 TM_EXPORT(tick_lane)

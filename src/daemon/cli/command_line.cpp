@@ -10,6 +10,7 @@
 #include "daemon/api/page_files.h"
 #include "daemon/cli/commands.h"
 #include "daemon/cli/config_file.h"
+#include "daemon/cli/far_command.h"
 #include "daemon/cli/invitation_input.h"
 #include "daemon/cli/media_flags.h"
 #include "daemon/cli/meeting_commands.h"
@@ -195,13 +196,15 @@ class CommandLine {
 
   void add_join() {
     CLI::App& join = add_command("join", "Join a meeting, or rejoin the last one", [this] {
-      return read_invitation().and_then([this] { return run_node(options_); });
+      return read_invitation().and_then(
+          [this] { return is_far_ ? join_from_far(options_) : run_node(options_); });
     });
     const std::string help =
         fmt::format("From any member; - reads it from standard input (default: ${})", kInvitationVariable);
     CLI::Option* word = join.add_option("invitation", invitation_, help)->option_text(" ");
     add_path(join, "--invitation-file", invitation_file_, "Read the invitation from a file")->excludes(word);
     add_title_flag(join, options_, "Go back to this meeting instead of the last; see `tidemesh meetings`");
+    join.add_flag("--far", is_far_, "From too far away for the deadline: join in a browser, with more time");
     add_running_flags(join);
   }
 
@@ -268,6 +271,7 @@ class CommandLine {
   CLI::App app_{"Tidemesh carries a live meeting between its members' own machines, with no server.\n",
                 "tidemesh"};
   std::map<const CLI::App*, std::function<Result<>()>> actions_;
+  bool is_far_ = false;
   std::string guest_page_;
   std::string guest_file_ = "tidemesh-guest.html";
   NodeOptions options_{.state = default_state_folder()};

@@ -65,8 +65,9 @@ const char* describe(DeadlineBasis basis) {
 
 std::string describe_state(const StreamStatus& stream) {
   if (!stream.deadline_needed) return describe(stream.state);
-  return fmt::format("{}; a chair's `tidemesh chair deadline {:.0f}` would bring it back",
-                     describe(stream.state), to_ms(*stream.deadline_needed));
+  return fmt::format(
+      "{}; a chair's `tidemesh chair deadline {:.0f}` would bring it back, or your `tidemesh join --far`",
+      describe(stream.state), to_ms(*stream.deadline_needed));
 }
 
 std::string describe_site(const Status& status, const std::vector<MemberStatus>& members) {

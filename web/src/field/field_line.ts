@@ -30,7 +30,7 @@ export class FieldLine {
   private played = 0;
   private missed = 0;
 
-  constructor(private readonly deadlineMs: number) {}
+  constructor(private readonly deadline: { meetingMs: number }) {}
 
   turn(on: boolean, wasOffered = false): void {
     if (on === this.on) return;
@@ -60,7 +60,7 @@ export class FieldLine {
       track: "speech",
       state: "playing",
       bridged: true,
-      delayMs: this.deadlineMs + FRAME_MS + rttMs / 2,
+      delayMs: this.deadline.meetingMs + FRAME_MS + rttMs / 2,
       framesPlayed: this.played,
       framesMissed: this.missed,
     };

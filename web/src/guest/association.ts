@@ -1,5 +1,6 @@
 // One WebRTC connection to a node, made with no signalling: see "Guests" in docs/protocol.md.
 
+import type { Deadline } from "../far/deadline";
 import { toHex } from "../node/bytes";
 import { needsOwnName } from "./certificate";
 import type { Attempt } from "./dialling";
@@ -21,6 +22,7 @@ export interface Access {
   invitation: Invitation;
   fingerprints: Uint8Array[];
   roaming: Roaming;
+  deadline: Deadline;
 }
 
 /** As much of a data channel as a line needs. */
@@ -43,8 +45,8 @@ export interface Carrier {
 }
 
 /** Its messages are sent again for one deadline at most. */
-export function timelyChannel({ invitation }: Access): RTCDataChannelInit {
-  return { id: 1, ordered: false, maxPacketLifeTime: Math.ceil(invitation.deadlineMs) };
+export function timelyChannel({ deadline }: Access): RTCDataChannelInit {
+  return { id: 1, ordered: false, maxPacketLifeTime: Math.ceil(deadline.ms) };
 }
 
 export function sendTimely(channel: Channel, message: Bytes): void {

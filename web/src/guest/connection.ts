@@ -1,5 +1,6 @@
 import { companyOf, MAIN_ROOM, type OpenRooms, type Whisper } from "../audience/model";
 import type { CaptionAction } from "../captions/model";
+import type { Deadline } from "../far/deadline";
 import { FieldLine } from "../field/field_line";
 import { recall, remember } from "../memory";
 import { concat, fromHex, toHex, utf8 } from "../node/bytes";
@@ -67,6 +68,7 @@ export class GuestConnection extends Connection {
   readonly isGuest = true;
   readonly meetingId: Promise<string>;
   override readonly field: FieldLine;
+  override readonly deadline: Deadline;
   override readonly relaying: Relaying;
   private readonly hosts: Hosts<Line>;
   private readonly dialling: Dialling;
@@ -119,6 +121,7 @@ export class GuestConnection extends Connection {
   ) {
     super();
     const { invitation } = access;
+    this.deadline = access.deadline;
     const meeting = toHex(deriveKey(invitation.secret, "tidemesh 1 page"));
     this.meetingId = Promise.resolve(meeting);
     this.seat = new Seat(meeting, () => this.giveWay());
@@ -132,7 +135,7 @@ export class GuestConnection extends Connection {
       (word) => this.words.raise([word]),
     );
     this.inbox = new Inbox(invitation, (frame) => this.frame.raise(frame));
-    this.field = new FieldLine(invitation.deadlineMs);
+    this.field = new FieldLine(this.deadline);
     this.field.turned.listen(() => this.followFieldLine());
     this.relaying = new Relaying(meeting, this.inbox, () => this.hosts.answering);
     this.feeds = new Feeds(this.inbox, (line) => this.isFedBy(line));
@@ -144,6 +147,9 @@ export class GuestConnection extends Connection {
       invitation.doors.map((address) => ({ addresses: [address] })),
       (door, openOnly, waitMs) => this.dial(door, openOnly, waitMs),
     );
+    this.followDeadline();
+    this.deadline.changed.listen(() => this.followDeadline());
+    this.deadline.extended.listen(() => this.followExtension());
     this.deputy = new Deputy(identity, invitation, () => this.hosts.answering, this.author.satchel);
     void this.linkId.then((link) => keepDoors(link, this.hosts));
     fallBackTo(invitation.webDoors ?? [], this.hosts);
@@ -287,10 +293,10 @@ export class GuestConnection extends Connection {
       sentAt: -Infinity,
     };
     const [now, number] = [performance.now(), own.number];
-    const sentAt = bridge?.dateFor(capturedAt) ?? line.clock.nodeNow(now);
+    const sentAt = bridge?.dateFor(capturedAt) ?? line.clock.nodeNow(now) + line.extensionMs;
     this.tracks.set(track, { seal: own.seal, number: number + 1, sentAt });
     if (this.ownKeys.audience(now) !== this.audience) return;
-    const captureLead = bridge?.leadMs ?? now - capturedAt;
+    const captureLead = bridge?.leadMs ?? now - capturedAt + line.extensionMs;
     const frame = { ...content, sentAt, sincePrevious: sentAt - own.sentAt, captureLead };
     void this.ownKeys
       .encrypt(now, track, number, frame)
@@ -382,6 +388,7 @@ export class GuestConnection extends Connection {
 
   private tick(now: number): void {
     const { hosts, field } = this;
+    if (hosts.host) this.deadline.followMeeting(hosts.host.deadlineMs ?? this.access.invitation.deadlineMs);
     const isFed = (line: Line | null): line is Line => !!line && !line.closed && this.isFedBy(line);
     this.relaying.follow(
       this.connected && !field.on ? hosts.host : null,
@@ -393,11 +400,26 @@ export class GuestConnection extends Connection {
     hosts.tick(now, field.on ? hosts.host?.field.isSpeaking : this.tracks.size > 0, field.on);
   }
 
+  private followDeadline(): void {
+    this.hosts.setDeadline(this.deadline.ms);
+    this.inbox.setDeadline(this.deadline);
+  }
+
+  /** A run has one extension from first to last, so that no frame can overtake its label. */
+  private followExtension(): void {
+    const { hosts } = this;
+    if (this.deadline.extensionMs > 0) this.field.turn(false);
+    this.isRedialling ||= this.connected;
+    for (const line of [this.joined ? hosts.host : null, hosts.former, this.refusedBy]) line?.close();
+    for (const line of hosts.answering) line.followExtension();
+  }
+
   /** A line that has been a field line stays one. */
   private followFieldLine(): void {
     this.author.setSignal("bridged", this.field.on);
     this.isRedialling = !this.field.on && this.connected;
     for (const line of this.field.on ? [] : this.hosts.answering) line.close();
+    if (this.field.on) this.deadline.extend(0);
   }
 
   /** Returns the count before this frame. It begins with the first that a visit sends. */
@@ -641,7 +663,7 @@ export class GuestConnection extends Connection {
       name: recall("guestName") ?? "",
       joined: this.joined ? this.connected : this.hasFoundMeeting,
       reach: "unknown",
-      deadlineMs: this.access.invitation.deadlineMs,
+      deadlineMs: this.deadline.ms,
       links: Number(this.connected),
       capKbps: null,
       capacityKbps: 0,
@@ -651,6 +673,7 @@ export class GuestConnection extends Connection {
       guest: {
         host: line?.greeting!.host ?? "",
         rttMs: timed?.rttMs ?? 0,
+        doorsRttMs: this.hosts.doorsRttMs,
         forged: this.inbox.forged,
         cutOff: line?.company.cutOff,
       },

@@ -19,6 +19,7 @@ const MAX_STREAMS = 4096;
 /** See web/wasm/inbox.cpp. */
 interface Calls extends MemberCalls {
   start(now: number, deadlineMs: number): void;
+  set_deadline(meetingMs: number, extensionMs: number): void;
   poll_sealed(): number;
   accept_frame(now: number, ticket: number, key: boolean, ...fields: number[]): void;
   drop_frame(ticket: number, forged: boolean): void;
@@ -103,6 +104,11 @@ export class Decoder {
     const wasm = await Wasm.load<Calls>(program);
     wasm.calls.start(startedAt, terms.deadlineMs);
     return new Decoder(wasm, terms, now, play);
+  }
+
+  setDeadline(meetingMs: number, extensionMs: number): void {
+    this.wasm.calls.set_deadline(meetingMs, extensionMs);
+    this.keys.deadlineMs = meetingMs + extensionMs;
   }
 
   /** Settles when every frame that it completed has been checked. */

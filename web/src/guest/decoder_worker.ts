@@ -22,6 +22,7 @@ export interface Received {
 
 export type ToDecoder =
   | { type: "start"; at: number; terms: Terms }
+  | { type: "deadline"; meetingMs: number; extensionMs: number }
   | { type: "speech"; port: MessagePort }
   | { type: "feed"; at: number; line: number; told: ToFeed }
   | { type: "key"; source: PeerId; key: Bytes }
@@ -40,6 +41,7 @@ const tell = (message: FromDecoder): void => postMessage(message);
 const clock = new ThreadClock();
 let sleep: SleepWatch;
 let speech: MessagePort | undefined;
+let sleep: SleepWatch;
 
 const gathered: Frame[] = [];
 let gathering: ReturnType<typeof setTimeout> | undefined;
@@ -94,6 +96,10 @@ async function handle(message: ToDecoder): Promise<void> {
   if ("at" in message) clock.learn(message.at);
   if (message.type === "start") started = start(message.terms);
   const decoder = await started;
+  if (message.type === "deadline") {
+    decoder.setDeadline(message.meetingMs, message.extensionMs);
+    sleep.deadlineMs = message.meetingMs + message.extensionMs;
+  }
   if (message.type === "speech") speech = message.port;
   if (message.type === "feed") tellFeed(decoder, message.line, message.told);
   if (message.type === "key") await decoder.keys.add(message.source, message.key);

@@ -10,7 +10,7 @@ const BASIS_FOLLOWS = 254;
 const [TITLE, CERTIFICATE, REMOVAL, DOOR, MUTE, LOWER_HAND] = [2, 3, 4, 5, 7, 8];
 const [SPOTLIGHT, CAMERA, PLACES, CLOSING, ROLL] = [9, 10, 11, 26, 27];
 const [QUESTION, VOTE_CLOSED] = [34, 35];
-const [CAPTIONER, ROOMS, ASSIGNMENTS, INTERPRETER] = [60, 70, 71, 72];
+const [CAPTIONER, ROOMS, ASSIGNMENTS, INTERPRETER, DEADLINE] = [60, 70, 71, 72, 78];
 const DOORS = ["open", "waiting_room", "locked"];
 const CAMERA_PLACES = ["line", "presenter", "barred"];
 const EVERYBODY = "0".repeat(64);
@@ -103,6 +103,8 @@ function leads(kind: number, from: Reader, { action, ticket }: Wish): boolean {
       return isFramed(INTERPRETER) && from.id() === action.who && from.varint() > 0 === !!action.language;
     case "camera":
       return isAbout(CAMERA) && CAMERA_PLACES[from.u8()] === action.place;
+    case "deadline":
+      return isFramed(DEADLINE) && from.varint() === action.ms;
     case "places":
       return kind === PLACES && from.varint() === action.count;
     case "admit": {

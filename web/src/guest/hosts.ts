@@ -58,6 +58,8 @@ export class Hosts<Line extends Candidate> {
   former: Line | null = null;
   /** The guest's own line has to be spared. */
   isThin = false;
+  /** The least round trip to a door of the link, as last known. */
+  doorsRttMs: number | undefined;
 
   private readonly choice: number;
   private readonly ids = new Map<string, number>();
@@ -76,12 +78,16 @@ export class Hosts<Line extends Candidate> {
 
   constructor(
     private readonly wasm: Roaming,
-    private readonly deadlineMs: number,
+    private deadlineMs: number,
     private readonly given: Door[],
     private readonly dial: (door: Door, openOnly: boolean, waitMs: number) => Line | null,
   ) {
     this.choice = wasm.calls.create(deadlineMs, Math.random() * 2 ** 31);
     this.giveDoors(given).add_links_doors(this.choice);
+  }
+
+  setDeadline(ms: number): void {
+    this.wasm.calls.set_deadline(this.choice, (this.deadlineMs = ms));
   }
 
   tick(now: number, isSending = false, isFieldLine = false): void {
@@ -176,6 +182,8 @@ export class Hosts<Line extends Candidate> {
     this.tickedAt = now;
     const { answering } = this;
     if (answering.length > 0) this.nearestMs = Math.min(...answering.map(({ rttMs }) => rttMs));
+    const doors = answering.filter(({ door }) => this.isOfLink(door));
+    if (doors.length > 0) this.doorsRttMs = Math.min(...doors.map(({ rttMs }) => rttMs));
     const reached = [...this.lines.values()].find((line) => line?.reached);
     if (reached) this.nearestMs ??= now - this.dialledAt.get(reached)!;
     return this.nearestMs ?? 0;

@@ -1,3 +1,4 @@
+import type { Deadline } from "../far/deadline";
 import { readClocks } from "../node/clock";
 import type { Frame, PeerId, StreamStatus, Track } from "../node/model";
 import { scriptAt } from "../scripts";
@@ -32,12 +33,11 @@ export class Inbox {
   private readonly feeding = new Map<number, Line>();
   private lineCount = 0;
   private readonly pods = new Map<number, (told: FromMember) => void>();
-  private readonly deadlineMs: number;
+  private readonly sleep: SleepWatch;
 
   constructor({ secret, deadlineMs }: Invitation, play: (frame: Frame) => void) {
-    this.deadlineMs = deadlineMs;
     this.tell({ type: "start", at: performance.now(), terms: { secret, deadlineMs } });
-    const sleep = new SleepWatch(deadlineMs, readClocks());
+    const sleep = (this.sleep = new SleepWatch(deadlineMs, readClocks()));
     this.worker.onmessage = ({ data }: MessageEvent<FromDecoder>) => {
       sleep.note(readClocks());
       if (data.type === "frames") {
@@ -49,6 +49,11 @@ export class Inbox {
       [this.forged, this.takesChannels] = [data.forged, data.takesChannels];
       for (const [track, tally] of data.tallies) this.tallies.set(track, tally);
     };
+  }
+
+  setDeadline({ ms, meetingMs, extensionMs }: Deadline): void {
+    this.sleep.deadlineMs = ms;
+    this.tell({ type: "deadline", meetingMs, extensionMs });
   }
 
   openSpeechPort(): MessagePort {
@@ -81,7 +86,7 @@ export class Inbox {
 
   /** The host's word for how many frames a voice has had. */
   noteSpoken(source: PeerId, count: number): void {
-    setTimeout(() => this.unheard.note(source, count), this.deadlineMs + COUNTED_MS);
+    setTimeout(() => this.unheard.note(source, count), this.sleep.deadlineMs + COUNTED_MS);
   }
 
   /** Call it a few times a second, with the streams that should be coming. Gaps in others are no misses. */

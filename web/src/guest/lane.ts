@@ -50,7 +50,7 @@ export class Lane {
   ) {}
 
   private get handle(): number {
-    return (this.made ||= this.access.roaming.calls.create_lane());
+    return (this.made ||= this.access.roaming.calls.create_lane(this.access.deadline.extensionMs));
   }
 
   tick(now: number): void {

@@ -1,6 +1,7 @@
 // The page as one static file, for somebody who has no node. The invitation is in the address's fragment, which a
 // browser sends to nobody.
 
+import { Deadline } from "../far/deadline";
 import { Meeting } from "../meeting";
 import { recall, remember } from "../memory";
 import { fromHex, toHex } from "../node/bytes";
@@ -40,7 +41,8 @@ async function enter(invitation: Invitation): Promise<void> {
   if (!identity) return setHidden(byId("unsupported"), false);
   const fingerprints = await fingerprintsOf(invitation.secret);
   const [roaming] = await Promise.all([loadRoaming(), recoverGoodbyes()]);
-  showMeeting(new Meeting(new GuestConnection({ invitation, fingerprints, roaming }, identity)));
+  const deadline = new Deadline(invitation.deadlineMs);
+  showMeeting(new Meeting(new GuestConnection({ invitation, fingerprints, roaming, deadline }, identity)));
 }
 
 offerLanguages();
@@ -49,6 +51,8 @@ addEventListener("hashchange", () => {
   remember("joined", false);
   location.reload();
 });
-const invitation = parseInvitation(location.hash);
+// The page that a member saves for joining as a far partner has its own.
+const own = document.querySelector<HTMLMetaElement>("meta[name=invitation]")?.content;
+const invitation = parseInvitation(location.hash || (own ?? ""));
 if (invitation) void enter(invitation);
 else askForLink();

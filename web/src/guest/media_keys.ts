@@ -48,7 +48,13 @@ export class OwnKeys {
     const secret = crypto.getRandomValues(new Uint8Array(SECRET_BYTES));
     this.dropSuperseded(now);
     this.drawn.push({ number, from: now + asked.leadMs, audience: asked.audience, cipher: cipherOf(secret) });
-    const fields = concat([write.u32(run), write.varint(number), secret, write.varint(asked.audience), asked.barriers]);
+    const fields = concat([
+      write.u32(run),
+      write.varint(number),
+      secret,
+      write.varint(asked.audience),
+      asked.barriers,
+    ]);
     return concat([fields, await this.identity.sign(labelOf(this.meetingSecret), fields)]);
   }
 
@@ -86,7 +92,7 @@ export class KeyRing {
 
   constructor(
     meetingSecret: Uint8Array,
-    private readonly deadlineMs: number,
+    public deadlineMs: number,
   ) {
     this.label = labelOf(meetingSecret);
   }

@@ -1,5 +1,6 @@
 // What a guest and its host say to each other beside the local API: see "Guests" in docs/protocol.md.
 
+import { EXTENSION_STEP_MS } from "../far/deadline";
 import { concat, Reader, write } from "../node/bytes";
 import { NO_WAYS, NO_WITNESS, type WallTiming, type Ways } from "../node/clock";
 import { TRACKS } from "../node/messages";
@@ -16,7 +17,10 @@ export const VERSION = 2;
 const ANY_QUEUE_MS = 255;
 
 export const ask = {
-  hello: (proof: Uint8Array, openOnly: boolean) => concat([u8(0), proof, u8(VERSION), u8(Number(openOnly))]),
+  hello(proof: Uint8Array, openOnly: boolean, extensionMs = 0) {
+    const extension = extensionMs > 0 ? [u8(extensionMs / EXTENSION_STEP_MS)] : [];
+    return concat([u8(0), proof, u8(VERSION), u8(Number(openOnly)), ...extension]);
+  },
   /** Only to find out that a node is of 0.2.0, which answers no other. */
   earliestHello: (proof: Uint8Array) => concat([u8(0), proof]),
   ping(number: number, needKbps: number, wallMs: number, mostQueuesMs: number[], hostRun?: number) {
@@ -106,6 +110,7 @@ export type Told =
   | { type: "refer"; doors: Door[] }
   | { type: "laneTerms"; terms: LaneTerms }
   | { type: "shortfall"; shortfall: Shortfall }
+  | { type: "deadline"; ms: number }
   | { type: "loadWanted"; packets: number }
   | { type: "version"; version: number }
   | { type: "answer"; verdict: (typeof VERDICTS)[number] }
@@ -216,6 +221,8 @@ export function readTold(bytes: Bytes): Told | null {
       return { type: "podWord", word: from.bytes() as Bytes };
     case 19:
       return { type: "loadWanted", packets: from.u8() };
+    case 21:
+      return { type: "deadline", ms: from.u32() / 1000 };
     case 255:
       return { type: "version", version: from.u8() };
     default:

@@ -38,6 +38,7 @@ export interface ParityCalls {
 
 export interface Calls extends ChannelCalls, ParityCalls {
   create(deadlineMs: number, seed: number): number;
+  set_deadline(choice: number, deadlineMs: number): void;
   add_links_doors(choice: number): void;
   learn(choice: number, from: number): void;
   refer(choice: number, from: number): void;
@@ -46,7 +47,7 @@ export interface Calls extends ChannelCalls, ParityCalls {
   dial_wait(choice: number): number;
   is_open_only(choice: number): number;
   doors_worth_keeping(choice: number): void;
-  create_lane(): number;
+  create_lane(extensionMs: number): number;
   destroy_lane(lane: number): void;
   tick_lane(
     lane: number,

@@ -6,7 +6,7 @@ export class SleepWatch {
   private staleUntil = -Infinity;
 
   constructor(
-    private readonly deadlineMs: number,
+    public deadlineMs: number,
     private last: Reading,
   ) {}
 

@@ -1,5 +1,6 @@
 import type { PrivateWord } from "../audience/model";
 import type { CaptionAction, CaptionNews } from "../captions/model";
+import type { Deadline } from "../far/deadline";
 import type { FieldLine } from "../field/field_line";
 import type { RelayingChoice } from "../guest/pod/choice";
 import { recall, remember } from "../memory";
@@ -73,6 +74,7 @@ export abstract class Connection {
   abstract readonly meetingId: Promise<string>;
   /** Only a guest can use one. */
   readonly field: FieldLine | null = null;
+  readonly deadline: Deadline | null = null;
   readonly relaying: RelayingChoice | null = null;
   /** The one that the user is shown. Nothing is sent to any other, whatever the node or the host believes. */
   audience = recall("audience") ?? 0;

@@ -76,6 +76,8 @@ export interface Standing {
   screenOnly?: boolean;
   /** On a field line. */
   bridged?: boolean;
+  /** Of a far partner. */
+  extensionMs?: number;
   /** Unless it is the main room. */
   room?: number;
 }
@@ -238,6 +240,7 @@ export type Action =
   | CaptionAction
   | { do: "camera"; who: PeerId; place: "presenter" | "line" | "barred" }
   | { do: "places"; count: number }
+  | { do: "deadline"; ms: number }
   | { do: "door"; door: Door }
   | { do: "new_link" | "carry_on" | "join" | "leave" };
 
@@ -272,6 +275,7 @@ export interface Status {
   name: string;
   joined: boolean;
   reach: "unknown" | "open" | "cone" | "symmetric";
+  /** With a far partner's own extension. */
   deadlineMs: number;
   links: number;
   capKbps: number | null;
@@ -292,7 +296,7 @@ export interface Status {
   /** Not for a guest. These count the nodes of other versions that have tried to link. */
   counters?: { olderVersionGreetings: number; newerVersionGreetings: number };
   /** Only for a guest. `forged` counts the frames that failed their signatures. */
-  guest?: { host: PeerId; rttMs: number; forged: number; cutOff?: boolean };
+  guest?: { host: PeerId; rttMs: number; doorsRttMs?: number; forged: number; cutOff?: boolean };
 }
 
 export interface RateRange {

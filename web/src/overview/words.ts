@@ -18,7 +18,7 @@ const causes: Record<Cause, { what: Label; remedy: Label }> = {
   },
   too_far: {
     what: "They are too far away",
-    remedy: "They need a quicker line, or a meeting with a longer deadline. Chat still reaches them.",
+    remedy: "They can join as a far partner, or you can lengthen the deadline. Chat still reaches them.",
   },
   no_host: {
     what: "No host has room for them",

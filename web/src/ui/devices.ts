@@ -1,8 +1,9 @@
 import type { Input } from "../capture/input";
 import type { Effect } from "../effects/effect";
+import { EXTENSIONS_MS } from "../far/deadline";
 import type { Meeting } from "../meeting";
-import { live } from "../words";
-import { byId, element } from "./dom";
+import { live, t } from "../words";
+import { byId, element, setText } from "./dom";
 
 const METER_RANGE_DB = 60;
 
@@ -27,6 +28,7 @@ export class Devices {
   private readonly form = byId("device-choices");
   private readonly audioOnly = byId<HTMLInputElement>("audio-only");
   private readonly fieldLine = byId<HTMLInputElement>("field-line");
+  private readonly extension = byId<HTMLSelectElement>("extension");
   private readonly fitsComputer = byId<HTMLInputElement>("fits-computer");
   private readonly effects: [HTMLInputElement, Effect<unknown>][];
 
@@ -65,6 +67,10 @@ export class Devices {
     this.audioOnly.addEventListener("change", () => meeting.setAudioOnly(this.audioOnly.checked));
     this.fitsComputer.addEventListener("change", () => meeting.setFitsComputer(this.fitsComputer.checked));
     for (const [box, effect] of this.effects) box.addEventListener("change", () => effect.turn(box.checked));
+    this.extension.append(...EXTENSIONS_MS.map((ms) => new Option("", String(ms))));
+    this.extension.addEventListener("change", () =>
+      meeting.node.deadline?.extend(Number(this.extension.value)),
+    );
     this.fieldLine.addEventListener("change", () => meeting.node.field?.turn(this.fieldLine.checked));
   }
 
@@ -76,6 +82,10 @@ export class Devices {
     this.fitsComputer.checked = this.meeting.fitsComputer;
     for (const [box, effect] of this.effects) box.checked = effect.on;
     this.fieldLine.checked = this.meeting.node.isBridged;
+    for (const [place, ms] of EXTENSIONS_MS.entries())
+      setText(this.extension.options[place]!, ms > 0 ? t("{ms} ms more", { ms }) : t("No extra time"));
+    const chosen = String(this.meeting.node.deadline?.extensionMs ?? 0);
+    if (this.extension.value !== chosen) this.extension.value = chosen;
     const share = Math.max(0, 1 + (own.speech?.level ?? -Infinity) / METER_RANGE_DB);
     byId("level").style.setProperty("--share", String(share));
   }

@@ -5,6 +5,7 @@ import { recall, remember } from "../memory";
 import { runAddress } from "../node/run_address";
 import { t } from "../words";
 import { button, byId, element, setHidden, setText } from "./dom";
+import { download } from "./download";
 import { linkExtras } from "./link_extras";
 import { phonePin } from "./phone_pin";
 
@@ -89,6 +90,15 @@ export function describeReach(hosts: string[]): string {
     : "";
 }
 
+/** The guests' page, while it waits for the invitation that is to go into it. */
+let farPage: Promise<Blob> | null = null;
+
+/** As `tidemesh join --far` writes it. */
+export function saveFarPage({ node }: Meeting): void {
+  farPage = fetch(runAddress("tidemesh-guest.html")).then((answer) => answer.blob());
+  node.requestInvitation();
+}
+
 /** Copies each invitation that the node sends, and shows it too in case the clipboard is refused. */
 export function showInvitations(meeting: Meeting): void {
   const { node } = meeting;
@@ -103,6 +113,12 @@ export function showInvitations(meeting: Meeting): void {
     );
   byId("invitation-copy").addEventListener("click", copyAndTell);
   node.invitation.listen(async (invitation) => {
+    if (farPage) {
+      const asked = farPage;
+      farPage = null;
+      const parts = [await asked, `<meta name="invitation" content="${invitation}">`];
+      return download("tidemesh-far.html", new Blob(parts, { type: "text/html" }));
+    }
     const parsed = parseInvitation(invitation);
     const { doors = [], webDoors = [] } = parsed ?? {};
     const pin = parsed ? phonePin(parsed) : "";

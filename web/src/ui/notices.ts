@@ -1,11 +1,13 @@
 import { describeCaptioner } from "../captions/view";
 import { canCapture } from "../capture/read_track";
+import { extensionToOffer, isFarMember, mayEndExtension } from "../far/offers";
 import type { Meeting } from "../meeting";
 import type { Tone } from "../news";
 import { maySpareUpload, spareUpload } from "../thrift";
 import { fromNode, liveAttribute, t } from "../words";
 import { button, byId, element, icon, setChildren } from "./dom";
 import type { Grid } from "./grid";
+import { saveFarPage } from "./invitation";
 import { screenKey } from "./layout";
 import type { Panels } from "./panels";
 import { mayLeaveFieldLine, needsFieldLine } from "./verdict";
@@ -59,6 +61,39 @@ function aboutEffects({ own: { blur, quiet, camera }, node, joined }: Meeting): 
   ];
 }
 
+function aboutDistance(meeting: Meeting): Notice[] {
+  const { node } = meeting;
+  const ms = extensionToOffer(meeting);
+  return [
+    {
+      ...warning(
+        ms !== undefined &&
+          t(
+            "You are too far away for this meeting’s deadline. As a far partner you can see, hear and be heard, up to {ms} ms later than the others.",
+            { ms },
+          ),
+      ),
+      offer: [t("Be a far partner"), () => node.deadline?.extend(ms!)],
+    },
+    offering(
+      mayEndExtension(meeting)
+        ? t("You are a far partner, and later than the others. Your line is short, so it may not need that.")
+        : "",
+      t("Drop the extra time"),
+      () => node.deadline?.extend(0),
+    ),
+    {
+      ...warning(
+        isFarMember(meeting) &&
+          t(
+            "Most of the meeting is too far from you for its deadline. You can join as a far partner: save this page, leave here, and open it.",
+          ),
+      ),
+      offer: [t("Save the far partner’s page"), () => saveFarPage(meeting)],
+    },
+  ];
+}
+
 /** These hold in the lobby too. */
 function aboutThisPage(meeting: Meeting): Notice[] {
   const { node, own, status } = meeting;
@@ -66,6 +101,7 @@ function aboutThisPage(meeting: Meeting): Notice[] {
     // A guest who is early has done nothing wrong.
     { tone: node.isGuest ? "warn" : "bad", text: node.problem },
     { ...warning(sentFromElsewhere(meeting)), stays: true },
+    ...aboutDistance(meeting),
     {
       ...warning(
         needsFieldLine(meeting) &&

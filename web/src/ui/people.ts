@@ -36,6 +36,7 @@ function describe(person: Partial<Person>): string {
     person.chair && t("Chair#role"),
     person.guest && t("Guest"),
     person.bridged && t("Field line: hears and answers late"),
+    person.extensionMs && t("Far partner: up to {ms} ms later each way", { ms: person.extensionMs }),
     person.presenter && t("Presenter"),
     person.screen && t("Sharing"),
     person.muted && t("Muted by a chair"),
@@ -61,7 +62,12 @@ export class PersonRow {
   constructor(
     private readonly meeting: Meeting,
     id: PeerId,
-    private readonly options: { shortcuts?: Shortcut[]; menu?: PersonMenu; numbered?: boolean; atTheDoor?: boolean },
+    private readonly options: {
+      shortcuts?: Shortcut[];
+      menu?: PersonMenu;
+      numbered?: boolean;
+      atTheDoor?: boolean;
+    },
   ) {
     const { shortcuts = [], menu } = options;
     this.shortcuts = shortcuts.map(([label, run]) => button(live(label), () => run(id), "small"));
@@ -85,14 +91,18 @@ export class PersonRow {
     setText(this.name, name);
     setHidden(this.vouched, !person.vouched);
     const isNamesake =
-      options.atTheDoor && meeting.people.some(({ id, name }) => id !== person.id && plain(name) === plain(person.name));
+      options.atTheDoor &&
+      meeting.people.some(({ id, name }) => id !== person.id && plain(name) === plain(person.name));
     const language = meeting.rooms.languageOf(person.id);
     const details = [
       meeting.state.rooms && !options.atTheDoor && meeting.rooms.nameOf(person.room ?? MAIN_ROOM),
       language && t("Interpreting: {language}", { language: isolated(language) }),
       describe(person),
     ];
-    setText(this.detail, isNamesake ? t("Somebody who is in has the same name") : details.filter(Boolean).join(" · "));
+    setText(
+      this.detail,
+      isNamesake ? t("Somebody who is in has the same name") : details.filter(Boolean).join(" · "),
+    );
     setHidden(this.microphone, !person.microphone);
     setHidden(this.camera, !camera);
     setText(

@@ -30,11 +30,11 @@ export function explainStream(stream: StreamStatus, deadlineMs: number): string 
     case "too_far":
       if (deadlineNeededMs)
         return t(
-          "Too far away: their {what} does not surely come within the deadline of {deadlineMs} ms. A meeting hosted with a longer deadline, of about {neededMs} ms, would include them.",
+          "Too far away: their {what} does not surely come within the deadline of {deadlineMs} ms. A longer deadline from a chair, of about {neededMs} ms, would include them.",
           { what, deadlineMs, neededMs: deadlineNeededMs },
         );
       return t(
-        "Too far away: their {what} takes {ms} ms and the deadline is {deadlineMs} ms. A meeting hosted with a longer deadline would include them.",
+        "Too far away: their {what} takes {ms} ms and the deadline is {deadlineMs} ms. A longer deadline from a chair would include them.",
         { what, ms: Math.round(delayMs), deadlineMs },
       );
     case "unreachable":

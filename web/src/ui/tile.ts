@@ -1,4 +1,5 @@
 import { mutedVideo } from "../capture/read_track";
+import { farLabel } from "../far/words";
 import type { Meeting } from "../meeting";
 import { BEAT_MS, onNextBeat } from "../play/beat";
 import { isolated } from "../text";
@@ -28,6 +29,7 @@ export class Tile {
   private readonly avatar = element("div", "avatar");
   private readonly name = nameElement("span");
   private readonly vouched = vouchedMark();
+  private readonly far = element("small", "far");
   private readonly muted = icon("mic-off");
   private readonly hand = icon("hand");
   private readonly spotlight = icon("spotlight");
@@ -51,7 +53,16 @@ export class Tile {
     this.picture.append(this.preview ?? (screen ? "" : this.surface.element));
     this.picture.ariaHidden = "true";
     this.hand.classList.add("hand");
-    const label = element("p", "tile-name", this.spotlight, this.hand, this.muted, this.name, this.vouched);
+    const label = element(
+      "p",
+      "tile-name",
+      this.spotlight,
+      this.hand,
+      this.muted,
+      this.name,
+      this.vouched,
+      this.far,
+    );
     this.root.append(this.avatar, this.picture, this.note, label, this.button);
     this.root.classList.toggle("screen", screen);
     this.expand.prepend(icon("expand"));
@@ -77,6 +88,8 @@ export class Tile {
     setHidden(this.avatar, hasPicture);
     setAvatar(this.avatar, person);
     setText(this.name, name);
+    setText(this.far, farLabel(meeting, person));
+    setHidden(this.far, !person.extensionMs);
     setHidden(this.vouched, !person.vouched);
     setHidden(this.muted, screen || person.microphone);
     setHidden(this.hand, screen || !meeting.state.hands.includes(person.id));

@@ -110,7 +110,7 @@ function judgeConnection({ status, node, people, players }: Meeting): Verdict | 
       "bad",
       t("Too far away"),
       t(
-        "You cannot hear or see the others: your line takes {ms} ms there and back, and this meeting allows {deadlineMs} ms. Chat still works. Choose Field line under Devices, or try another line.",
+        "You cannot hear or see the others: your line takes {ms} ms there and back, and this meeting allows {deadlineMs} ms. Chat still works. Choose Far partner or Field line under Devices, or try another line.",
         { ms: Math.round(status.guest!.rttMs), deadlineMs: status.deadlineMs },
       ),
     );
@@ -163,7 +163,13 @@ function judgeReception(meeting: Meeting): Verdict | undefined {
   return qualityOf(video, []) === "broken" ? verdict("warn", t("Video is breaking up"), late) : undefined;
 }
 
-function judgeDelay({ people, players }: Meeting, now: number): Verdict {
+function judgeDelay({ people, players, node: { deadline } }: Meeting, now: number): Verdict {
+  if (deadline?.extensionMs)
+    return verdict(
+      "plain",
+      t("Far partner · {ms} ms", { ms: deadline.ms }),
+      t("You hear and are heard later than the others, so leave a pause before you answer."),
+    );
   const slowest = Math.max(0, ...people.map(({ id }) => players.of(id)?.timeline.speechDelay(now) ?? 0));
   // A silent microphone sends nothing, so silence cannot be told from the loss of every frame.
   const silence = t(

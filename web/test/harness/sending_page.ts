@@ -1,5 +1,6 @@
 // Runs in a browser: a guest that sends given frames through the product's own connection, with no encoder.
 
+import { Deadline } from "../../src/far/deadline";
 import { fingerprintsOf } from "../../src/guest/certificate";
 import { GuestConnection } from "../../src/guest/connection";
 import { parseInvitation } from "../../src/guest/invitation";
@@ -42,7 +43,8 @@ const sending = {
     const invitation = parseInvitation(link)!;
     const identity = await Identity.of(crypto.getRandomValues(new Uint8Array(32)));
     const [fingerprints, roaming] = [await fingerprintsOf(invitation.secret), await loadRoaming()];
-    const node = new GuestConnection({ invitation, fingerprints, roaming }, identity);
+    const deadline = new Deadline(invitation.deadlineMs);
+    const node = new GuestConnection({ invitation, fingerprints, roaming, deadline }, identity);
     node.target.listen((target) => (sending.targetKbps = target));
     node.frameSizeLimit.listen((bytes) => (sending.frameBytes = bytes));
     node.opened.listen(() => node.setCamera({ minKbps: kbps / 4, maxKbps: kbps }));

@@ -26,10 +26,10 @@ export const health = {
     "Se muestra con menos fotogramas por segundo para ajustarse a su bajada.",
   "Their {what} is off: your download, or the meeting's upload, cannot carry it now. Pinning them puts them first.":
     "No recibe su {what}: ahora no alcanza la bajada de usted o la subida de la reunión. Si fija a esta persona, tendrá prioridad.",
-  "Too far away: their {what} does not surely come within the deadline of {deadlineMs} ms. A meeting hosted with a longer deadline, of about {neededMs} ms, would include them.":
-    "Demasiado lejos: no es seguro que su {what} llegue en el plazo de {deadlineMs} ms. Una reunión con un plazo mayor, de unos {neededMs} ms, incluiría a esta persona.",
-  "Too far away: their {what} takes {ms} ms and the deadline is {deadlineMs} ms. A meeting hosted with a longer deadline would include them.":
-    "Demasiado lejos: su {what} tarda {ms} ms y el plazo es de {deadlineMs} ms. Una reunión con un plazo mayor incluiría a esta persona.",
+  "Too far away: their {what} does not surely come within the deadline of {deadlineMs} ms. A longer deadline from a chair, of about {neededMs} ms, would include them.":
+    "Demasiado lejos: no es seguro que su {what} llegue en el plazo de {deadlineMs} ms. Un plazo mayor, fijado por quien modera, de unos {neededMs} ms, incluiría a esta persona.",
+  "Too far away: their {what} takes {ms} ms and the deadline is {deadlineMs} ms. A longer deadline from a chair would include them.":
+    "Demasiado lejos: su {what} tarda {ms} ms y el plazo es de {deadlineMs} ms. Un plazo mayor, fijado por quien modera, incluiría a esta persona.",
   "No route brings their {what} to you at present. Tidemesh keeps trying.":
     "Por ahora ninguna ruta le trae su {what}. Tidemesh sigue intentándolo.",
   "The computer that brings you the meeting does the timing.":
@@ -46,8 +46,8 @@ export const health = {
   "Nobody in it can be reached. Tidemesh keeps trying.":
     "No hay conexión con nadie de la reunión. Tidemesh sigue intentándolo.",
   "Too far away": "Demasiado lejos",
-  "You cannot hear or see the others: your line takes {ms} ms there and back, and this meeting allows {deadlineMs} ms. Chat still works. Choose Field line under Devices, or try another line.":
-    "No puede oír ni ver a los demás: su conexión tarda {ms} ms de ida y vuelta, y esta reunión permite {deadlineMs} ms. El chat sigue funcionando. Elija Línea de campo en Dispositivos o pruebe otra conexión.",
+  "You cannot hear or see the others: your line takes {ms} ms there and back, and this meeting allows {deadlineMs} ms. Chat still works. Choose Far partner or Field line under Devices, or try another line.":
+    "No puede oír ni ver a los demás: su conexión tarda {ms} ms de ida y vuelta, y esta reunión permite {deadlineMs} ms. El chat sigue funcionando. Elija Participante lejano o Línea de campo en Dispositivos o pruebe otra conexión.",
   "Cut off from part of the meeting": "Falta parte de la reunión",
   "This page is looking for a way to the rest.": "Esta página está buscando un camino hacia el resto.",
   "Sound is held back": "Sonido retenido",

@@ -5,6 +5,7 @@ import { chair } from "./chair";
 import { chat } from "./chat";
 import { common } from "./common";
 import { connection } from "./connection";
+import { far } from "./far";
 import { field } from "./field";
 import { files } from "./files";
 import { health } from "./health";
@@ -28,6 +29,7 @@ export const spanish = {
   ...chat,
   ...common,
   ...connection,
+  ...far,
   ...field,
   ...files,
   ...health,

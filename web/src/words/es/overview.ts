@@ -7,8 +7,8 @@ export const overview = {
   "Ask them to close other programs, or to choose Audio only under Devices.":
     "Pídales que cierren otros programas o que elijan Solo audio en Dispositivos.",
   "They are too far away": "Está demasiado lejos",
-  "They need a quicker line, or a meeting with a longer deadline. Chat still reaches them.":
-    "Necesitan una conexión más rápida o una reunión con un plazo mayor. El chat sí les llega.",
+  "They can join as a far partner, or you can lengthen the deadline. Chat still reaches them.":
+    "Pueden entrar como participantes lejanos, o usted puede alargar el plazo. El chat sí les llega.",
   "No host has room for them": "Ningún anfitrión tiene lugar",
   "Start another relay near them, or allow fewer cameras.":
     "Inicie otro repetidor cerca de esas personas o permita menos cámaras.",
