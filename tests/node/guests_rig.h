@@ -175,7 +175,7 @@ class Guests : public testing::Test {
       ASSERT_TRUE(frame);
       guest.key_needed = frame->key_number;
       const Instant play_by = m->lifetime.sent_at + m->lifetime.lasts;
-      EXPECT_LE(play_by - frame->sent_at, 150ms);
+      EXPECT_LE(play_by - frame->sent_at, chair().deadline());
       guest.frames[track_of(m->stream)] += now <= play_by;
       if (!is_picture(m->stream)) guest.heard[m->source] += now <= play_by;
     }

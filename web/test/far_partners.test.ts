@@ -22,7 +22,7 @@ await test("a far partner chooses more time, and a chair changes the deadline", 
   const page = pathToFileURL(/\S+\.html/.exec(printed)![0]).href;
   await Promise.all([joinAs(ada, chair.page, ADA.name), joinAs(ben, page, BEN.name)]);
   const converse = () => Promise.all([hears(ben, ADA), sees(ben, ADA), hears(ada, BEN), sees(ada, BEN)]);
-  const label = (ms: number) => tileOf(ada, BEN.name).getByText(`Far · ${ms} ms`).waitFor();
+  const label = tileOf(ada, BEN.name).locator(".far");
 
   await t.test("it is offered, and is not taken unasked", async () => {
     await ben.getByText("up to 300 ms later than the others").first().waitFor();
@@ -31,7 +31,8 @@ await test("a far partner chooses more time, and a chair changes the deadline", 
 
   await t.test("both see and hear, and are told how late", async () => {
     await button(ben, "Be a far partner").click();
-    await label(450);
+    await label.waitFor();
+    assert.equal(await label.innerText(), "Far · 450 ms");
     await converse();
     await ben.locator("#summary").getByText("Far partner · 450 ms").waitFor();
     assert.match(await tidemesh(chair.state, "status"), /deadline 150 ms/);
@@ -41,10 +42,10 @@ await test("a far partner chooses more time, and a chair changes the deadline", 
     await open(ada, "Chair");
     await ada.getByLabel("Deadline, ms").fill("900");
     await button(ada, "Set the deadline").click();
-    await label(1200);
+    await label.getByText("Far · 1200 ms").waitFor();
     await open(ben, "Devices");
     await ben.getByLabel("Far partner").selectOption("0");
-    await tileOf(ada, BEN.name).locator(".far").waitFor({ state: "hidden" });
+    await label.waitFor({ state: "hidden" });
     await converse();
     await tidemesh(chair.state, "chair", "deadline", "150");
     await button(ben, "Be a far partner").waitFor();

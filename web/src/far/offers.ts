@@ -13,14 +13,13 @@ const FIELD_LINE_ABOVE_MS = 500;
 export function extensionToOffer(meeting: Meeting): number | undefined {
   const { node, status } = meeting;
   if (!node.deadline || node.isBridged || !status?.guest) return undefined;
-  // A host in the guest's own town may be as far from the meeting as the guest is.
-  const rttMs = Math.max(status.guest.rttMs, status.guest.doorsRttMs ?? 0);
+  const rttMs = status.guest.distanceMs ?? 0;
   const tracks = sourcesOf(meeting)
     .flatMap(({ quality }) => [quality.speech, quality.video])
     .filter((quality) => quality !== "quiet");
   const failing = tracks.filter((quality) => quality === "lost" || quality === "broken").length;
-  const isFailing = failing > tracks.length / 2 && rttMs > FAR_ABOVE * status.deadlineMs;
-  const ms = rttMs < FIELD_LINE_ABOVE_MS && (isTooFar(status) || isFailing) ? extensionFor(rttMs) : undefined;
+  const isFar = rttMs > FAR_ABOVE * status.deadlineMs && rttMs < FIELD_LINE_ABOVE_MS;
+  const ms = isFar && (isTooFar(status) || failing > tracks.length / 2) ? extensionFor(rttMs) : undefined;
   return ms && ms > node.deadline.extensionMs ? ms : undefined;
 }
 

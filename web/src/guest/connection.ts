@@ -673,7 +673,7 @@ export class GuestConnection extends Connection {
       guest: {
         host: line?.greeting!.host ?? "",
         rttMs: timed?.rttMs ?? 0,
-        doorsRttMs: this.hosts.doorsRttMs,
+        distanceMs: this.hosts.distanceMs,
         forged: this.inbox.forged,
         cutOff: line?.company.cutOff,
       },

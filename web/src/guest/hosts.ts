@@ -58,8 +58,6 @@ export class Hosts<Line extends Candidate> {
   former: Line | null = null;
   /** The guest's own line has to be spared. */
   isThin = false;
-  /** The least round trip to a door of the link, as last known. */
-  doorsRttMs: number | undefined;
 
   private readonly choice: number;
   private readonly ids = new Map<string, number>();
@@ -69,6 +67,8 @@ export class Hosts<Line extends Candidate> {
   private readonly summoned = new WeakSet<Line>();
   private readonly witnesses = new Witnesses<Line>(({ door }) => this.isOfLink(door));
   private readonly hosted = new WeakSet<Line>();
+  /** By the names of the link's doors, and of hosts'. */
+  private readonly leastRttsMs = new Map<string, number>();
   private nextId = 0;
   private witnessedAt = -Infinity;
   private tickedAt = 0;
@@ -119,6 +119,13 @@ export class Hosts<Line extends Candidate> {
   get learnt(): Door[] {
     this.wasm.calls.doors_worth_keeping(this.choice);
     return [...new Uint32Array(this.wasm.take().buffer)].map((id) => this.doors.get(id)!);
+  }
+
+  /** There and back, with no queue. A host in the guest's own town may be as far from the link's doors. */
+  get distanceMs(): number {
+    const toDoors = Math.min(...this.given.map((door) => this.leastRttOf(door)));
+    const toHost = this.host ? this.leastRttOf(this.host.door) : Infinity;
+    return Math.max(0, ...[toDoors, toHost].filter(Number.isFinite));
   }
 
   get answering(): Line[] {
@@ -182,11 +189,16 @@ export class Hosts<Line extends Candidate> {
     this.tickedAt = now;
     const { answering } = this;
     if (answering.length > 0) this.nearestMs = Math.min(...answering.map(({ rttMs }) => rttMs));
-    const doors = answering.filter(({ door }) => this.isOfLink(door));
-    if (doors.length > 0) this.doorsRttMs = Math.min(...doors.map(({ rttMs }) => rttMs));
+    for (const { door, rttMs } of answering)
+      if (door === this.host?.door || this.isOfLink(door))
+        this.leastRttsMs.set(nameOf(door), Math.min(rttMs, this.leastRttOf(door)));
     const reached = [...this.lines.values()].find((line) => line?.reached);
     if (reached) this.nearestMs ??= now - this.dialledAt.get(reached)!;
     return this.nearestMs ?? 0;
+  }
+
+  private leastRttOf(door: Door): number {
+    return this.leastRttsMs.get(nameOf(door)) ?? Infinity;
   }
 
   private hearWitnesses(now: number): void {

@@ -296,7 +296,7 @@ export interface Status {
   /** Not for a guest. These count the nodes of other versions that have tried to link. */
   counters?: { olderVersionGreetings: number; newerVersionGreetings: number };
   /** Only for a guest. `forged` counts the frames that failed their signatures. */
-  guest?: { host: PeerId; rttMs: number; doorsRttMs?: number; forged: number; cutOff?: boolean };
+  guest?: { host: PeerId; rttMs: number; distanceMs?: number; forged: number; cutOff?: boolean };
 }
 
 export interface RateRange {
