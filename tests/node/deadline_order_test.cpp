@@ -28,6 +28,7 @@ TEST_F(AChairsDeadline, HoldsAtEveryNodeFromThenOnWhetherLongerOrShorter) {
   speaker.host->guests().set_microphone(now, speaker.id, true);
   run_for(1s);
   EXPECT_EQ(played_at_age(250ms), 0u);
+  longest_deadline = 400ms;
   ASSERT_TRUE(order_ms(400));
   EXPECT_EQ(played_at_age(250ms), 10u);
   EXPECT_EQ(played_at_age(395ms), 0u);

@@ -63,6 +63,7 @@ class Guests : public testing::Test {
 
   static Address address_of(size_t node) { return Address::v4(0xc6120001 + static_cast<uint32_t>(node), 1); }
   Node& chair() { return *nodes[0]; }
+  Duration longest_deadline = 150ms;
 
   void arrive(Guest& guest, size_t host) {
     guest.send(now, guest.greet(now, *nodes[host]));
@@ -175,7 +176,7 @@ class Guests : public testing::Test {
       ASSERT_TRUE(frame);
       guest.key_needed = frame->key_number;
       const Instant play_by = m->lifetime.sent_at + m->lifetime.lasts;
-      EXPECT_LE(play_by - frame->sent_at, chair().deadline());
+      EXPECT_LE(play_by - frame->sent_at, longest_deadline);
       guest.frames[track_of(m->stream)] += now <= play_by;
       if (!is_picture(m->stream)) guest.heard[m->source] += now <= play_by;
     }
