@@ -51,8 +51,8 @@ struct FalseBlame : Rig {
   Counters counters;
   std::vector<DeliveredFrame> delivered;
   Uplink uplink{mesh, counters, std::nullopt, std::nullopt, 150ms, now()};
-  const Duration deadline = 150ms;
-  const DeliveryContext lent{mesh, uplink, counters, tuning, delivered, Seed{1}, deadline, 1};
+  static constexpr Duration kDeadline = 150ms;
+  const DeliveryContext lent{mesh, uplink, counters, tuning, delivered, Seed{1}, kDeadline, 1};
   Router router{mesh, counters, tuning, 150ms, 1, now()};
   FlatMap<StreamId, StreamFrames> streams;
   Mixer mixer{lent, router.wards(), streams};

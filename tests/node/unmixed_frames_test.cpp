@@ -28,8 +28,8 @@ class UnmixedFrames : public testing::Test {
     const Tuning tuning;
     std::vector<DeliveredFrame> delivered;
     Uplink uplink{mesh, counters, std::nullopt, std::nullopt, 150ms, now};
-    const Duration deadline = 150ms;
-    const DeliveryContext context{mesh, uplink, counters, tuning, delivered, Seed{1}, deadline, 1};
+    static constexpr Duration kDeadline = 150ms;
+    const DeliveryContext context{mesh, uplink, counters, tuning, delivered, Seed{1}, kDeadline, 1};
     Router router{mesh, counters, tuning, 150ms, 1, now};
     FlatMap<StreamId, StreamFrames> streams;
     Mixer mixer{context, router.wards(), streams};

@@ -41,7 +41,6 @@ const tell = (message: FromDecoder): void => postMessage(message);
 const clock = new ThreadClock();
 let sleep: SleepWatch;
 let speech: MessagePort | undefined;
-let sleep: SleepWatch;
 
 const gathered: Frame[] = [];
 let gathering: ReturnType<typeof setTimeout> | undefined;
