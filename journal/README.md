@@ -136,6 +136,7 @@ All the other entries follow, by subject.
 - [state-of-thousands](state-of-thousands.md): outlines for pages, and a head count that runs ahead of the names.
 - [badges](badges.md): who was in when the door closed, and why doubt lets nobody in.
 - [keepers-offers](keepers-offers.md): a block lists only what a majority holds, and stands in for receipts.
+- [large-votes](large-votes.md): among hundreds of nodes, ballots and their blocks are pushed past the gossip.
 - [keepers](keepers.md): a few named nodes decide by majority what is saved. It replaces [whole-by-evidence](whole-by-evidence.md), in which an answer was whole only on the word of every known run.
 - [record-review](record-review.md): a second reader tries the new record on real nodes, and checks which tests cover it.
 

@@ -209,6 +209,16 @@ while other builds ran too and the machine's host took up to a tenth of its time
 
 `Confirmed.SoIsTheBallotOfACaller` was eased for a while, to wait until the node no longer said that copies were few. It is restored: the node now waits for them, as `vote` does.
 
+## What a third reader could restore
+
+| test | what became of it |
+| --- | --- |
+| `TheFullestFitsInADatagram` | Back for narrow symbols, as `LargestRecords.OfNarrowMixesFitANarrowDatagram`, and holds. |
+| `waits`: the share of stalls within 0.005 | Tried, and fails: it reads 0.043 for 0.05. Not restored. |
+| `Memory…Churn` at 3,000 bytes, `AVoteAmidFaults` in 10 s | Not tried: their own entries measure 3,175 bytes, and 7 to 28 s. |
+| the `known.` tests of unlucky timings | Not tried. Routing changed all through that day, so a pass would have been one more lucky timing. |
+| `TheMinutes.MarkATotalThatIsNotExact` | Changed by this reader, with the product: a total that still runs must now be marked. |
+
 ## A second reading, from 08790707 to 8352e487
 
 Somebody who wrote none of them read the changed assertions of these files, but not the code around them, nor the deleted `reunion_test`.

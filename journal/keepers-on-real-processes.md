@@ -101,3 +101,35 @@ These in [the table](eased-tests.md#with-the-keepers) are weaker than the new pr
 - With `crowded_canvass_test` gone, no test that runs has a crowd ask at once.
 
 The table leaves out the changes to `own_crash_test`, `visits_test`, `assembly.h` and two closes in `votes_test`. They follow the new promise. The closes with `--now`, `Leaving`, the two limits in bytes and the further seeds are sound.
+
+## Again, with the keepers' offers
+
+By somebody who wrote none of them, at b0bc1c82 and, for the seeds from 7331, on the code that followed it. The load was 20 to 140 on 32 cores. **No answer was wrong.**
+
+| seed | nodes | writes confirmed | ballots among them | whole answers |
+| --- | --- | --- | --- | --- |
+| 7301 | 8 | 711 of 917 | 328 | 888 of 1,144 |
+| 7302 | 5 | 300 of 406 | 134 | 468 of 588 |
+| 7303 | 8 | 709 of 852 | 329 | 803 of 1,072 |
+| 7304 | 8 | 569 of 834 | 262 | 715 of 1,061 |
+| 7331 | 8 | 896 of 1,210 | 444 | 891 of 1,217 |
+| 7342 | 5 | 438 of 539 | 209 | 424 of 583 |
+| 7343 | 5 | 399 of 545 | 196 | 443 of 619 |
+| 7344 | 8 | 855 of 1,053 | 435 | 742 of 1,012 |
+
+From 7331 on the oracle also has a captioner, transcripts, and a caller at each node who dials, votes and hangs up. It still has no browsers and no snapshots of disks.
+Seed 7342 first showed 26 breaches, all of the transcript. They were the oracle's: `caption` exits 0 for a line that is pending and says "Pending", and we had looked for "pending". `chat` and `vote` do not exit 0 there, and neither should `caption`.
+
+- `broken-handover`, which had broken, and `carry-on` held on seed 7311.
+- **The ordinary days:** none of the chair's 48 reads failed, nor any of the three recordings, and none of the six downloads was named incomplete. The longest command took 0.86 s. That is one run.
+- **A majority** lacks on 0.9 and 1.0% of 20,000 drawn days. That is the author's test, read and run again: it plays the choice of keepers, and no nodes.
+- **Among 5** real nodes a message or a ballot took 0.23 s and an answer 0.17 s, and none of 125 over 0.32 s. [Among 600](large-votes.md) the goal was missed.
+
+**One false alarm, now mended.** In a meeting of four, one crashes. The chair gives an order, which the other two confirm, and they leave. The chair's `leave` then exited 1, and said that nobody had confirmed it.
+Only those who were present counted, and whoever had crashed might have been beyond a cut. It now goes by the rule that the chat has: whether a majority of the keepers may be going on.
+
+### Recordings, with counted speech
+
+`recorded-speech` and `recorded-speech-cut` play twelve stories, in which somebody unmutes for 2 s and a witness counts what it hears. All held, once each.
+The four ordinary ones exit 0 with all the speech: no fault, a crash afterwards, a listener's closed lid, and a leaver. The eight others exit 1 or 3, and name the time: cuts with restarts, a leaver, a caller and a newcomer, and a recorder that is deaf or paused.
+With a closed lid the command still says, as it goes, that it has lost touch with some members. Not tried: pages, feeds, and a recording that ends during the cut.

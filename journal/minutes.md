@@ -23,8 +23,12 @@ The cost is that it reads all days to keep one, as `tidemesh chat` does.
 - **An empty day** is an error only if the record is whole. Otherwise no rows show nothing, and the file comes with its warning.
 - **A message's second line** could have passed for somebody else's message, or for a formula once pasted into a sheet. It is marked, and its tabs are spaces.
 
+## A guest's minutes
+
+Its host makes them as it makes its own, and takes out its working groups' chat. A chair may read all the rest. They lack that guest's own rooms, which the host cannot open.
+The file is then opened from the disk that the guests' page is on, and its author is another member. So the page puts its own policy against scripts in front.
+
 ## Left
 
-- A chair who is a guest has no minutes: its host would have to make them as that guest may read.
 - Inside the Spanish file, a verdict's reason stays in English.
 - A row is dated as the separate reads date it. One that a wrong clock has put on another day is in that day's minutes.

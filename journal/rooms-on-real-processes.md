@@ -52,3 +52,48 @@ Smaller things, with no case, and not tried again:
 - More than two rooms or seven nodes, a message sealed in several parts, division by region, two chairs whose orders cross, and P183.
 - Pictures in a page, the floor's level under an interpreter, Spanish pages, and Firefox.
 - The page's download of the minutes, its *Live* notice and the callers' notice, RTSP that works, RTMPS, and P191.
+
+## A second check: pods, NATs, Firefox and streams in
+
+At b0bc1c82, by somebody who wrote none of it, on four cores of a machine whose load was 40 to 80. Again it says who gets what, and little about timing. **Nothing leaked.**
+
+`web/isolated bench/rooms_in_pods.ts` has five guests, each behind a NAT at 2% loss: two laptops, a phone, Firefox in Spanish, and one behind a symmetric NAT. Four of them are one pod, on both sides of a room's wall.
+Each played just its own room's camera and voice: when divided, when two changed places, when their host was killed, under an interpreter, and when a relay's tab was closed. No outsider's page or node showed the room's chat or a private word.
+It ran to its end once; six earlier runs stopped at faults of the script. It sees what a page decodes, and not what a changed one could.
+
+`stream-in` and `stream-and-rooms` held once each: RTSP with a password, by TCP and by UDP; a camera that stalls, spoils its pictures or dies; SRT after a wrong passphrase; a browser's request at RTMP's port; and HLS of the main room beside HLS of a working group. The camera is our own stand-in, and only sound was judged.
+
+| small finding | mend |
+| --- | --- |
+| `minutes` at a node that is kept out waited 15 s, and blamed a pause. | It says at once that the node is not in the meeting. |
+| A dismissed chair's visit began again with the next appointment. | A dismissal or an appointment that would change somebody's room also assigns them to the main room. The other way was to name the term in each choice, which changes a format that guests sign too. |
+| Somebody who has just crashed is *still in*, with an unmarked total. | No node knows better yet, so every total that still runs is marked `≈`. |
+| A guest who chairs had no minutes. | [Its host makes them](minutes.md#a-guests-minutes). |
+
+### Pods' consent
+
+Five Chromium guests behind NATs, with one slight camera and a deadline of 400 ms, in one run. A guest passed on no copy while its camera or *Audio only* was on, nor did a touch screen that asked for the desktop's site.
+Consent outlasted a reload. A guest in the waiting room, who had consented, made no link. When a relay was frozen, or its tab closed, the others played every frame of the next 2 s.
+**The 720p camera among fourteen guests was not played again:** the machine was never quiet enough for its figure to mean anything.
+
+### Far partners
+
+Chromium at 230 ms and Firefox at 300 ms, behind NATs at 2% loss, beside a near guest, in one run. No picture was wrong or later than its label: when the host was killed or paused, when one path grew to 1 s, after a reload, and under a chair's deadlines of 400 and 100 ms.
+They played 93 to 100% once settled, and 80% of the 4 s in which their host died. The near guest kept the meeting's deadline. Only the way down was judged, and no speech.
+Before it chose, the guest at 230 ms played 97% of a camera while its page said *Too far away*.
+
+### Wide datagrams
+
+`shrinking-mtu` held, with six real nodes and three cameras at 1% loss. Two members' paths narrowed in silence to 1,471, 1,400 and 1,280 bytes, and widened again. Then the kernel's own routes did, down to 1,000.
+The worst pair played 90% of the first 2 s, and every pair all of the next 4 s. IPv6 and routers that answer by ICMP were not tried.
+
+### Our DTLS records, as read by a reviewer
+
+| asked | found |
+| --- | --- |
+| Can a nonce repeat? | Ours is the epoch and a counter that aborts before it wraps, under a key for each direction. No session is resumed or renegotiated, and the layer cannot be copied. OpenSSL seals its own few records under the same key, and would have to repeat its last 32 times to reach our first number. That was not tried. |
+| Can a record be replayed? | The window moves only after the tag has been checked. The type, the version and the number are all under the tag. |
+| Other epochs? | Only the first is opened, and an alert in the clear ends nothing. |
+| Other versions? | **Only the lowest was set.** With a library that has DTLS 1.3 a browser would choose that, and the node would abort on its keys. The highest is now set too. |
+
+Keys are never renewed. At 5 Mbit/s a guest reaches TLS 1.3's cautious limit for one key after a week on one connection.
