@@ -203,6 +203,7 @@ All the other entries follow, by subject.
 - [real-start](real-start.md): every run of the daily call's start on 600 real processes.
 - [guests-on-many-machines](guests-on-many-machines.md): 2,000 people, and 1,000 on thirty installs, on real processes.
 - [host-cost](host-cost.md): a wide host ran out of its one core; a record layer of our own, and two threads.
+- [failing-hosts](failing-hosts.md): where guests go when the busiest hosts die, and what a short host gives up.
 - [where-the-time-goes](where-the-time-goes.md): the daily call on 600 real processes, phase by phase, beside its limit.
 - [simulator](simulator.md): 600 peers on many threads, with the same result on any number.
 - [real-guests-in-the-lab](real-guests-in-the-lab.md): a browser's window in the simulator, real WebRTC guests in `run`, and what chaos finds with guests.

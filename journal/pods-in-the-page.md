@@ -38,7 +38,7 @@ The last row shows that a busy machine is no excuse: direct lines bear it, and p
 ### Jitter is what pods cannot bear
 The host reckons when a copy is due from least round trips, and 7 ms more. A starved browser is like a last mile with jitter, and the simulator shows the same fault with `jitter_ms`. Copies then pass for lost, links rest, and viewers who seem to have time for repair have none.
 
-`patches/pods-lateness.patch` has each host learn how late its copies are. It adds 70 µs for each that is overdue, and takes off 5 for each that is not. It waits that much longer before it repairs, and gives spares to those with under twice that to spare.
+A patch had each host learn how late its copies are. It adds 70 µs for each that is overdue, and takes off 5 for each that is not. It waits that much longer before it repairs, and gives spares to those with under twice that to spare.
 
 | % on time, simulated, in that meeting; seeds 1 and 2 | no jitter | 2.5 ms | 4 ms | 6 ms |
 | --- | --- | --- | --- | --- |
@@ -46,7 +46,7 @@ The host reckons when a copy is due from least round trips, and 7 ms more. A sta
 | with the patch | 99.8, 100.0 | 99.8, 99.3 | 99.8, 98.6 | 99.0, 99.2 |
 
 Its constants were chosen on those seeds. In a meeting of 262 it cost 2% more upload. Counting the lateness once, and not twice, gave 96 to 97% at 4 ms. Repairing sooner, our first guess, gave 91%.
-**It has not run in real browsers, and is not in the build.** Try it first.
+It is in the build now, but **has not been measured in real browsers.**
 
 ## The host
 Simulated. Each row is one change, on the small meetings of `tests/sim/pods_test.cpp` or on a quarter of `few-hosts`.

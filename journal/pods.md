@@ -1,7 +1,7 @@
 # Pods
 
 **Decision:** a host sends a symbol once to a guest, which passes it to up to 11 others. The host chooses that relay for each symbol, tags each copy, and repairs by receipts.
-[The manual](../docs/pods.md) has the rules. **Only the lab's guests took part at the time, so no figure here is the product's.**
+[The rules](#the-rules-in-full) are below. **Only the lab's guests took part at the time, so no figure here is the product's.**
 
 ## The problem
 `few-hosts` has 2.25 Gbit/s of members' upload. Its guests would take about 1.6 on the wire, and the members' own overlay about 0.35, in the wrong towns. It served 4% of its pairs before its failure and 28% after.
@@ -64,3 +64,14 @@ All of this is [built now](pods-in-the-page.md).
 3. A node's answer to a check that only asks for its sender's address.
 4. The question in the lobby, a count of the bytes, and no offer from a phone.
 5. Pods in `chaos`, and in `run`.
+
+## The rules in full
+
+- **Consent.** A guest is linked only after its *consent*, and leaves at its *withdrawal*. It can come back after 5 s, and each further time twice as late. It holds itself to its offer in every second, whatever it is ordered. One that has a camera on is given no orders.
+- **Need.** A host forms pods only once its guests would take 35% of their room. It leaves out those whose round trip is over 40% of the deadline, and those whom no link reaches.
+- **Relays** are chosen for each symbol, by the time that they take, what they have lately missed, and how many of its viewers they reach. The host reckons each relay's queue and each link's window.
+- **Thin lines.** A relay's share is halved when its copies miss while a queue stands on its line, and grows back by 3% a second.
+- **Repair.** A guest sends a receipt every 16 ms while copies come. The host learns how late copies usually are, and sends what is overdue, but as late as it can if that is more than 15% of all. A viewer whose copy leaves no time for that gets spares, by other relays.
+- **Forgery.** Each copy has a tag that only the host and that viewer can make. So a relay can alter neither a symbol nor its lifetime, and the link of one that tries is closed. Frames are signed as ever, and media keys come only from the host.
+- **Failure.** A link that misses three copies in a row rests for 0.3 s. After eight it is dialled anew, each time twice as late. A guest whose receipts stop is given no orders, and after 0.2 s is sent only speech.
+- **Removal.** A guest that is no longer served leaves its pod at once, and the others close their links to it.

@@ -46,3 +46,19 @@ So the call carries 400 guests usably, and falls away beyond that. **Held to 99.
 Not solved:
 - **Promise 3 is broken for some guests in every large run:** those furthest from a camera, and the few whose own region's hosts are full. Repair symbols across streams would do on the last hop for much less than copies, but the page would have to decode them.
 - With 16 guests added to `quick/storm`, promises 1, 2 and 4 held, and the worst guests played 86 to 89% of a camera outside grace.
+
+## Shares that install
+
+| people | share that installs | pairs served at the peak | seeds |
+| --- | --- | --- | --- |
+| 600, with 40 cameras | 25% | 99.95 to 100% | 3 |
+| | 20% | 99.3% | 1 |
+| | 15% | 93.4% | 1 |
+| | 10% | none at full rate: cameras slow to as little as 240 kbit/s, and 98.1% of frames are on time | 1 |
+| 100, with 16 cameras | 25% | 100% | 3 |
+| | 20% | 100% | 1 |
+| | 15% | 98.2% | 1 |
+| | 10% | 87.1 and 93.7% | 2 |
+
+These are `tidemesh-lab sim` of `scenarios/browser-call.toml` and `browser-small.toml`, with their groups scaled. Below 25%, the call of 600 was shortened to 27 s and scored over its last six, in which a few lost frames weigh more.
+Among 600, upload runs short from 15% down: the strong members then send at three quarters of their caps or more. Among 100, the loss at 15 and 10% was London's, which had no host for some or all of its guests.

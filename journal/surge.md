@@ -74,3 +74,35 @@ The worst real pairs miss half of their frames at a median of 106 to 121 ms, so 
 
 The reports were the same. Three smaller changes were seen only in profiles: SCTP's checksum had been 2%, ids in hex 4%, and each packet had walked all of a host's connections.
 No function there is now over 3%. The 31 s of 5,000 took 4,670 s of processor and 13.7 GB, and the judge about 20 s on four cores.
+
+## The door, as measured
+
+The members that a link names hand each newcomer on to others. Beyond about 700 nodes they host few guests themselves.
+
+| | how it was measured |
+| --- | --- |
+| Three doors take 50 guests a second, also when one of them dies. 95% play within 2.2 s. | `tidemesh-lab sim scenarios/quick/door-rush.toml` |
+| One door shakes hands with 150 a second, each within 1 s at a round trip of 100 ms. | `ADoorInARush`: real ICE, DTLS and SCTP, in virtual time |
+| Of 3,250 who come by one link within 5 s, 96% have a host 5 s later. | the guests of `surge-call` and 122 members, simulated once |
+
+## What a node costs
+
+`surge-call` with its groups scaled, 7 to 9 s after its failure, or for 2,000 about as long after the last arrival. One simulated run each, with `--status-at`, before control traffic was [cut](bounded-control.md).
+
+| people | 1,000 | 2,000 | 5,000 |
+| --- | --- | --- | --- |
+| links: median, most | 109, 168 | 160, 380 | 188, 681 |
+| datagrams sent a second | 3,490 | | 4,070 |
+| to guests, kbit/s | 9,050 | | 8,920 |
+| media to members | 9,100 | | 7,600 |
+| mesh and routing | 600 | | 1,720 |
+| the meeting's log, still catching up | 160 | | 860 |
+
+## A real page among 5,000
+
+`web/isolated bench/waiting.ts 4998 500` opens real pages in a meeting that lists 5,000, with no media. These are three tries each, on six cores of a busy machine.
+
+| | the chair's page | a guest's | goal |
+| --- | --- | --- | --- |
+| from its address to the head count | 0.6 to 0.9 s | 1.9 to 2.1 s | 3 s |
+| opening *People* | 0.11 to 0.18 s | **0.49 to 0.60 s** | 0.5 s |

@@ -22,3 +22,16 @@ Seeds 101 to 148 were played again with the later nodes. Of 19 yeses, 17 served 
 To count only half of all upload would refuse those five too, and the relays that the rollout page advises. So for a yes, what members need beyond what guests do counts a quarter more. That makes both days `tight`.
 
 Twenty fresh days from seed 201 on, with 10 to 60% to spare, all went well: the worst served 97%. None of those with no guests had under a third to spare, so the quarter is a guess between 12 and 33%.
+
+## Its arithmetic
+
+| | |
+| --- | --- |
+| one viewer | 250 kbit/s for speech and control, 515 for each large tile, and 120 for each small one. Two tiles are large, unless you give `--large`. A member shows every camera, and a guest up to 16. For a yes, what members need beyond what guests do counts a quarter more. |
+| upload | 60% of what the nodes may send. Those behind symmetric NATs count for none. |
+| open members | Their upload must carry all who are behind symmetric NATs. Of those yet to come, that is taken to be a fifth of the guests and a tenth of the members. |
+| places for guests | what each node would give guests, within its `--guests`. Three quarters of a region's guests should have a place there. |
+| those yet to come | are guests unless you say otherwise, and are spread over the regions like those who are here. A member is taken to bring 10 Mbit/s. |
+
+For some seconds after a member is lost its figures can be too high, and it waits them out.
+It takes a large tile for 400 kbit/s, and counts on no guest to relay. It knows nothing of a town from which nobody has connected yet. It does not judge distances, downloads or processors. A node with `--cap-kbps` is believed until its line proves slower.
