@@ -168,7 +168,7 @@ Their author changed these too. The second reader of the table above asked for t
 | `EarlierCalls.ReachAChairWhoMissedOne…` | The members are regulars first. | Otherwise the missed call was never saved, and only its stub failed the answer. |
 | `EarlierCalls.AreNotAwaitedForAStub…` | Stricter: no removal is needed. | |
 | `Sent.CountsTheDiskOfAMemberToWhomThereIsNoLink…` | It counts copies, where it expected `sending`. | `delivered` now means saved. |
-| `ARecorderAmongThree.NamesAListener…`, `IsNotSureEither…` | Eased: a muted listener's crash exits 0. New tests have a speaker, and a majority. | [The call is where the keepers are](speech-at-its-source.md#what-is-built). |
+| `ARecorderAmongThree.NamesAListener…`, `IsNotSureEither…` | Eased: a muted listener's crash exits 0. New tests have a speaker, and a majority. | [The call is where the keepers are](speech-at-its-source.md). |
 | `AnEngine` | It no longer looks for the engine's file. | That is gone. |
 | the oracle | Stricter: it checks the keepers' disks, and ballots as commands confirm them. On carrying on it also forgets what the organiser has only as a stub. | |
 | `DrawnAnswers`, `AnAnswer`, `AnOldCall` | Stricter: visits are judged, any node's word of *saved* counts, and a present majority allows no `as_of`. A hundred ask at once. | |
@@ -238,7 +238,8 @@ Guests may take 78% of a host's uplink, from 70%. A busy standby no longer probe
 
 ## With tallies of speech
 
-Their author changed these, and nobody else has read the changes. [The recording's promise](speech-at-its-source.md) no longer rests on the keepers.
+Their author changed these. A second reader has read `slow_recorder_test` and the oracle, and none of the others. Those follow the new promise, but `KnowsThatAClipHasEndedBehindAForwarder` and `KnowsAllOnceItHasEnded…` look at no exit code, and `MarksItIfAProgramThatSendsOnlyItsSoundHangs…` takes any but 0. A client that sends no tally and freezes for a second is no longer found out.
+[The recording's promise](speech-at-its-source.md) no longer rests on the keepers.
 
 | test | what changed | why |
 | --- | --- | --- |
