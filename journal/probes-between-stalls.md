@@ -45,7 +45,7 @@ The fourth cause needs real processes. These are 28 on three cores of a busy mac
 Downlinks wait for the same reason: the peer that sends the load is busy. On idle lines of that machine, with or without other programs that took its cores in slices, old and new were alike, at 5 to 7 s.
 **Room has a cost** while it is kept. In `limits/daily-copy`, seed 9301, 99.95% of frames were on time from 12 to 13 s, against 99.98%. A camera that never passes keeps it for good.
 
-**On 600 real processes the gain is not shown.** One pair of runs, on seed 57, served 88.5% of pairs before and 80.9% after, with other changes of that hour too. But three hosts were late for over 20 s of the first, and five of the second,
+**On 600 real processes the gain is not shown.** One pair of runs, on seed 57, served 88.5% of pairs before and 80.9% after (97.7 and 95.9% of sound pairs), with other changes of that hour too. But three hosts were late for over 20 s of the first, and five of the second,
 and near pairs, which no doubt touches, lost as much as the others. Both began about 400 probes after the warm-up. The doubts themselves were not logged.
 
 ## Is it safe?
@@ -56,6 +56,9 @@ Two of six members sit behind a still queue on a line of 500 Mbit/s, which the l
 | downloads; uploads | 4; 4 | 1; 0 |
 
 No frame was played late in any of those. So it is safer than it was, and not proof.
+
+With all of the changes, no frame was late or could have been in `chaos` from seed 9300001: 500 each of `--clocks`, `--queues` and `--clocks --lopsided`, and 26 of `--lines`. The least margin was 0.47 ms.
+Nor in 40 of `--still-queues` from 9200001. They broke promise 3 or 4 in 67, 258 and 67 of the 500, where other seeds [once had](clock-interval.md#whole-meetings) 54, 249 and 65.
 
 ## Tried, and left out
 - **A tolerance from the gaps and from all links' lower quartile,** alone, had taken downlinks in doubt at 12 s from 19 to 15 under stalls of 30%. We had then guessed that longer phases were needed. Leaving a phase out does as much, and needs no new message.
