@@ -195,7 +195,8 @@ All the other entries follow, by subject.
 ## How we know
 
 - [test-time](test-time.md): two lanes for the tests. [lint](lint.md): what the linters check.
-- [judge](judge.md): a judge that is hard to flatter.
+- [judge](judge.md): a judge that is hard to flatter. [judge-small-print](judge-small-print.md): the corners that it decides.
+- [lab-in-detail](lab-in-detail.md): what stands in for what in the lab. [inner-words](inner-words.md): the code's own words.
 - [lab-network](lab-network.md): one model of links, loss and NATs for both kinds of run.
 - [real-lines-lab](real-lines-lab.md): sites, shapers, Wi-Fi and file transfers in the lab, checked against the kernel.
 - [shared-hosts](shared-hosts.md): hosts that peers share and datagrams in clumps, which made the simulator collapse as real processes did.
