@@ -132,6 +132,7 @@ All the other entries follow, by subject.
 - [chairs-overview](chairs-overview.md): who is in trouble and why, summed up along a tree.
 - [will-it-work](will-it-work.md): a verdict before the call, checked on drawn days.
 - [removal](removal.md): shutting somebody out without a new secret, and a link that lasts.
+- [orders-in-full](orders-in-full.md), [history-in-full](history-in-full.md): every rule on orders, closings, the chat and the attendance, of which the manual has the gist.
 - [orders-by-name](orders-by-name.md): orders that name what they replace, so that no date ranks them, and the move of old state folders.
 - [state-of-thousands](state-of-thousands.md): outlines for pages, and a head count that runs ahead of the names.
 - [badges](badges.md): who was in when the door closed, and why doubt lets nobody in.

@@ -75,3 +75,32 @@ That cannot be done when a chair replaces the captioner, since a node refuses th
 ## Subtitles
 
 They are a WebVTT file beside the movie. A track inside a fragmented MP4 must be declared at its start, so every recording would have had one, with a captioner or not.
+
+## Details that the manual leaves out
+
+The captioner's page has a box under the captions. What is in it goes out every 1.2 s, corrections too. A line ends at Enter, which sends it at once, at 100 letters, or after 8 s without a key; Backspace then opens it again. Choosing a speaker names the line that is open.
+It bears the name of whoever was last heard when it began, unless another is chosen beside the box. What is typed during a break in the connection is sent afterwards. *Leave*, a reload or closing the tab ends the open line and sends it. The browser keeps the lines that the meeting has yet to show: the lobby says so, and closing the tab during a break asks first. Joining again within ten minutes, in any tab, sends them. After that, for 12 hours, the page shows you their words.
+A line that is still open when a chair names another captioner is not saved, and its typist is shown it. So press Enter before you hand over.
+
+If the command is killed, its node writes `[…]`. If it is started again within an hour, the mark says for how long.
+If its node dies, sleeps or is cut off, every member's transcript has that mark after its last line, until that run of the node is back. `tidemesh leave` ends the captions with no mark, and so does stopping the node while no other microphone is on.
+
+Pocketsphinx knows only English, and has been tried only on synthetic voices. With two of flite's talking at once, it got 31 of 36 words right, and a guest saw each sentence 1.7 to 2.6 s after its end
+(one run: three real nodes and Chromium, on three shared cores).
+
+A line is **in doubt** if a dismissal has undone the order that named its author, or if it was written or said over 5 s after a chair, who lacked it, had replaced or removed the captioner.
+Such a line is only in the transcript, after `[Perhaps not by the captioner.]`. One captioner may write 128 MB, which is about 800 hours.
+
+A speaker's name is the captioner's word. An engine's subtitles stand where the words were said, and a typist's where they were typed, as far as the two machines' clocks agree.
+Each waits until the one before can have been read. A correction reaches the file however late it comes. A recorder that crashes loses the last 5 s of them.
+
+## Cost
+
+Captions are pushed to a few partners each, so a node's share hardly grows with the meeting. A guest is sent them only while it shows them, or downloads the transcript. A meeting that has never had a captioner pays nothing.
+A line takes about 200 bytes on every member's disk, or 160 kB for an hour of speech, and a new member fetches those of all earlier calls.
+
+| nodes | each uploads, while somebody types without a pause |
+| --- | --- |
+| 20 | 9.1 kbit/s more |
+| 80 | 13.7 kbit/s more |
+

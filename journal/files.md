@@ -59,3 +59,29 @@ To believe the burst's own speed would flood a real policer, so the prober was l
 A guest's upload once seemed stuck after its host was killed. In ten kills at different moments of a file of 2 MB, on five real nodes, it was *Sent* 13 to 17 s later each time. But a new host gets the whole file again, from 200 kbit/s, and once the message was in the chat the page showed nothing of that, nor of a failure. It now shows both.
 
 Frames beside a file have been counted only in the simulator, and a power cut has been played only in virtual time.
+
+## Details that the manual leaves out
+
+| its sender sees | meaning |
+| --- | --- |
+| a bar below the chat | The page is handing it to the node, or to a guest's host. After a reload, or within 12 hours in another tab, the page offers a file again if its message is not in the chat. |
+| *Sending…* | It is in the chat, and too few have it. A member's node keeps trying, across restarts too. A guest's page hands it to each new host, after a reload too, and asks before it is closed. |
+| *Delivered* | Every other member who is present has it on a disk, but they are fewer than three. It goes to others as they come. If its sender goes, those who have it see to that. |
+| *Sent* | Three other members have it, and its message, on their disks. It outlasts a power cut, and the loss of its sender and any two others. For a guest's file, those are three besides its host. |
+
+Guests have no disks, so a member who is alone with guests sees *Sending…*, though they can download it. A node that is told to leave first waits up to 30 s while others are taking its file, and `tidemesh leave` fails if nobody who stays has it then.
+A file that is sent again needs three copies again.
+
+Those three may all be away tomorrow. So for a week, about sixteen of the members who are present each take a spare copy, by lot: in a small meeting, all do. A member with under 3 Mbit/s of upload or a short downlink takes none.
+Whoever downloads a file keeps a copy too. If nobody who is present has it, *Download* says so after 20 s.
+
+| | |
+| --- | --- |
+| All 600 in the daily call open 10 MB at once (`tidemesh-lab sim scenarios/daily-file.toml`, seeds 1 to 3, and 6431) | Half have it in 25 to 32 s, and all in 44 to 49. Every pair is served, but for one that played 97.5% on the last seed. |
+| 25 MB among five real nodes on one busy machine, with `--cap-kbps 100000` and no cameras (one run) | *Sent* after 27 s. A guest in Chromium then downloads it in 33 s. |
+| 25 MB among four such nodes that have just started, with no cap (two runs each) | *Sent* after 27 and 31 s on a shared line of 50 Mbit/s. On bare loopback, 99 and over 100 s: a node that [fails to measure so fast a path](files.md#real-processes) takes it for about 3 Mbit/s. Give it a cap. |
+
+## A file that is left with a member
+
+Whoever was asked to keep a file takes over from a sender who goes before three others have it. That duty was only in memory, and a crash showed too late for it: the sender's last request had to be under 5 s old.
+It is now a mark on the disk, and a sender counts as done only once it has been heard 5 s after its last request. To have every holder mind every file would need no mark, but none of them knows that it is sent, so each would ask three more.

@@ -65,3 +65,24 @@ The stubs, the receipts and the old waits have [an entry of their own](keepers-o
 4. Keepers need direct links to the leader. Two behind strict NATs could pass requests through a third, as receipts do.
 5. A snapshot of a keeper's whole disk is still not noticed (`known.disk-snapshot`).
 6. Every block stays for good, at about 145 bytes and 8 for each id, and a newcomer fetches them all.
+
+## Details that the manual leaves out
+
+A call has **ended** for a node if the keepers who were present at the last block, and are not here now, are no majority. So it ends as people leave or close their lids one by one, and a chair who is last out or first in gets a whole answer.
+If most of the keepers fall silent within a second or two, that cannot be told from a cut. A copy of a folder counts no call as ended until it has met a majority, and a damaged one shows its ballots as pending until then.
+A verdict takes 10 s at most. The list of people is of now, and is whole unless a majority may be going on out of reach.
+
+- One who goes is replaced if anybody as good is there. Otherwise it keeps its place for the next call.
+- A newcomer who goes hands its place back to a chair, relay or regular. So the call after a meeting's first needs whichever of those stayed longest, usually the chair.
+- Among an even number, the first has two votes. In a call of two, that is the chair.
+- If two of five are chairs or relays, each of those has two votes. Together they are a majority.
+- Those who are present are always a majority of the new list.
+
+One keeper, the **leader**, proposes. It first **offers** the ids, and lists only those whose bodies a majority then has on its disks. For up to a second it waits for four keepers, so that three others than an author have each. With fewer, it lists the latest again once more are there.
+A keeper accepts a block only once the chain before it is on its disk. It writes each promise and acceptance to its log as a **pledge**, before it answers.
+A decided block is an entry of the history, so every node has the chain, and tells from it what is saved.
+
+**A read** sends a nonce, and is whole once the node holds every block up to the head that comes back, with all that those list.
+**A close** first reads, and waits until ballots have stopped coming. It then has the keepers stop the vote, and counts the ballots up to that block. If its chair fails in between, any chair's node finishes it.
+
+Blocks come at once while they are few, and otherwise 0.4 s apart. Those that list only visits wait for some seconds. Among over 256 nodes a ballot is also pushed towards the leader, and its block is pushed back.

@@ -45,3 +45,15 @@ A stream that falls behind fails, and does not skip or reconnect: a chair who is
 The argument parser quoted stray words, and OBS shows a server and a key as two, so that message is replaced when an address is among the words.
 
 **Telling everybody.** A streamer sets the signal `recording` too. So all that already keeps anybody from being recorded unawares holds for streams, and `streaming` only changes the words.
+
+## Details of `publish` and `watch` that the manual leaves out
+
+A decoder that lacks a frame's reference shows a wrong picture and reports no error. So `watch` never passes on such a
+frame: it asks the source for a key frame, and the recording holds its last good picture until one comes. Timestamps come
+from the time of capture, so picture and speech stay in step across the gap. The receiver is sent a report each second, so ffmpeg outlasts a gap of any length. On Linux a second process does that while `watch` is paused. `watch` says when speech is missed, or its node is silent or cut off. If the sending program stalls for over a second and
+then catches up in a burst, as much sound is left out as it takes to be in step again, and `watch` says so. Sound that comes in batches of up to
+10 s is all kept. With no `--video`, no sound is left out.
+
+`publish` reads each frame's header to learn whether later ones can depend on it. Frames that nothing depends on, such
+as the top temporal layer of VP8, are marked as layer 1: missing one costs only that frame, and a viewer with a short
+downlink can do without them. `publish` leaves them out while a [shortage](../docs/rates.md) calls for fewer frames a second.

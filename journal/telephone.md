@@ -60,3 +60,22 @@ libre 1.1 sends no server name, and gives no access to its connections. OpenSSL'
 
 A caller votes with `*7` and a digit. The voice does not read the question: it would have to guess its language, and speaking it would hold up every call. It confirms a number only once the node has counted it.
 At first a key always stood for a place, so among "2 vans" and "3 vans" the 2 counted for the second. Such a question now takes no keys.
+
+## Details that the manual leaves out
+
+Sound is G.711 or Opus, on UDP ports 16384 to 32766. Keys may come as RTP events, SIP INFO or tones, or in several of these ways at once. Callers are not played the tones of others' keys, so a line's echo presses none. SRTP keys with an MKI are not taken. Behind a NAT, the provider must answer to the address that packets come from.
+
+| if | then |
+| --- | --- |
+| the node stops or hangs | Callers are told. They hold for up to three minutes, and come back as the same people, even through a locked door. A chair's mute of that time holds. |
+| the node's user presses *Leave* | Callers stay in, even if the door is then closed. That keeps only the user out of the call, across restarts too. The node gives them none of the record, and `chat --saved` and `transcript` stop at the time when they left. Its folder still holds the rest, as any relay's does: remove the node if you distrust its owner. They wait at the door like anybody, but to *remove* them removes the node, and so its callers. The bridge itself is not listed as a person. |
+| the node is cut off | Callers are told, and hear only each other until it is back. |
+| a caller's line loses four packets or more in a row | Recorders report that speech as missed. |
+| a caller's line stops for 0.5 s in mid-word, or for 2 s though it has always sent its pauses | The same. |
+| a caller's line sends nothing while their microphone is on | Recorders take that time for unknown until its next packet. So mute before a recording ends, if the provider leaves pauses out. |
+| the node or the bridge ends while a caller's microphone is on | Recorders exit 3. To avoid that, stop the bridge with Ctrl-C before its node. |
+| the bridge is held up | Callers are told afterwards, and recorders report their speech as missed. One whose keys may have been lost is muted. One who has hung up was `last heard` when the hold-up began. |
+| a telephone dies with no goodbye | Its call ends within 90 s, and its visit when it was `last heard`. |
+| the provider or a router restarts | Calls go on if their sound does. The bridge registers again within about 30 s, or half of any longer term that the provider insists on. |
+| the account or password is wrong | The command says so, and ends. |
+| the bridge stops, or its machine's address changes | Its calls end. Start it again. |
