@@ -8,13 +8,15 @@ import argparse
 import os
 import re
 import shlex
+import shutil
 import signal
 import statistics
 import subprocess
 import tempfile
 import time
-from collections import defaultdict
+from collections import Counter, defaultdict
 from collections.abc import Callable, Iterator
+from concurrent.futures import ThreadPoolExecutor
 from contextlib import ExitStack, contextmanager
 from pathlib import Path
 
@@ -25,9 +27,9 @@ CAMERA = "ffmpeg -v quiet -re -f lavfi -i testsrc=640x360:30 -c:v libvpx -deadli
 COMMANDS = [
     *("status", "invite", "meetings", "hand", "chair", "chair check", "chair title Water", "chair spotlight Ben"),
     *("chair lower-hand Ana", "chair ask Agreed?", "vote Yes", "chair close-vote", "chair ballots", "vote"),
-    *("chat Hello", "chat", "attendance", "minutes", "chair report report.html", "file send map.bin", "file list"),
+    *("chat Hello", "chat", "attendance", "minutes", "chair report report.html", "file list"),
 ]
-PATIENCE_S = 120
+PATIENCE_S = 300
 
 
 def wait_until(is_so: Callable[[], object]) -> None:
@@ -47,7 +49,7 @@ class Meeting:
         self.running = ExitStack()
         self.talkers: list[Talker] = []
         self.failures = 0
-        self.failed: set[str] = set()
+        self.failed: Counter[str] = Counter()
         self.took_ms: dict[str, list[float]] = defaultdict(list)
         self.ages_ms: dict[str, list[list[float]]] = defaultdict(list)
 
@@ -67,10 +69,13 @@ class Meeting:
         self.running.callback(child.terminate)
         return child
 
+    def succeeds(self, who: str, command: str) -> bool:
+        line = self.line(who, command)
+        return subprocess.run(line, cwd=self.folder, capture_output=True, check=False).returncode == 0
+
     def start_node(self, who: str, command: str) -> None:
         self.start(self.line(who, f"{command} --name {who} {FLAGS}"))
-        status = self.line(who, "status")
-        wait_until(lambda: subprocess.run(status, cwd=self.folder, capture_output=True, check=False).returncode == 0)
+        wait_until(lambda: self.succeeds(who, "status"))
 
     def invitation(self) -> str:
         return str(re.findall(r"tidemesh1_[\w-]+", self.ask("Ana", "invite"))[0])
@@ -80,8 +85,7 @@ class Meeting:
         heard = [len(talker.ages_ms) for talker in self.talkers]
         began, failures = time.monotonic(), self.failures
         yield
-        if self.failures > failures:
-            self.failed.add(label)
+        self.failed[label] += self.failures > failures
         self.took_ms[label].append(1000 * (time.monotonic() - began))
         time.sleep(2 * DEADLINE_MS / 1000)
         since = zip(self.talkers, heard, strict=False)
@@ -94,6 +98,10 @@ class Meeting:
             self.ask("Ana", "leave")
         with next(self.folder.rglob("meeting-*.history")).open("ab") as file:
             subprocess.run([*past_calls, invitation], stdout=file, check=True)
+        with self.running, self.timing("the first start, until the keepers have saved it all"):
+            self.start_node("Ana", "host")
+            wait_until(lambda: self.succeeds("Ana", "vote"))
+            self.ask("Ana", "leave")
 
     def meet(self) -> None:
         with self.timing("start"):
@@ -129,26 +137,31 @@ class Meeting:
 
     def measure(self, file_bytes: int) -> None:
         (self.folder / "map.bin").write_bytes(os.urandom(file_bytes))
+        name = f"map-{len(self.took_ms['start'])}.bin"
         with self.running:
             self.meet()
             for command in COMMANDS:
                 with self.timing(f"`{command}`"):
                     self.ask("Ana", command)
+            with self.timing("`file send`"):
+                self.ask("Ana", f"file send map.bin --name {name}")
             with self.timing("`file get` at the other"):
-                self.ask("Ben", "file get map.bin --to copy.bin")
+                self.ask("Ben", f"file get {name}")
             self.watch_and_record()
             with self.timing("`leave`"):
                 self.ask("Ben", "leave")
+            self.ask("Ana", "leave")
+        self.talkers.clear()
+        shutil.rmtree(self.folder / "Ben")
+        for made in ("call.mp4", "report.html"):
+            (self.folder / made).unlink()
 
 
-def cell(meetings: list[Meeting], label: str) -> str:
-    took = [ms for meeting in meetings for ms in meeting.took_ms[label]]
-    runs = [ages for meeting in meetings for ages in meeting.ages_ms[label]]
-    oldest = [max(ages, default=0) for ages in runs]
-    missed = sum(age >= DEADLINE_MS for ages in runs for age in ages)
-    spreads = (f"{statistics.median(each):,.0f} ({max(each):,.0f})" for each in (took, oldest))
-    failed = sum(label in meeting.failed for meeting in meetings)
-    return (f"{failed} failed: " if failed else "") + " | ".join([*spreads, str(missed)])
+def cell(meeting: Meeting, label: str) -> str:
+    oldest = [max(ages, default=0) for ages in meeting.ages_ms[label]]
+    missed = sum(age >= DEADLINE_MS for ages in meeting.ages_ms[label] for age in ages)
+    spreads = (f"{statistics.median(each):,.0f} ({max(each):,.0f})" for each in (meeting.took_ms[label], oldest))
+    return (f"{meeting.failed[label]} failed: " if meeting.failed[label] else "") + " | ".join([*spreads, str(missed)])
 
 
 def main() -> None:
@@ -162,16 +175,18 @@ def main() -> None:
     parser.add_argument("--runs", type=int, default=3)
     options = parser.parse_args()
     sizes = [f"--{size}={getattr(options, size)}" for size in ("calls", "people", "messages")]
-    results: list[list[Meeting]] = [[] for _ in options.programs]
-    for _ in range(options.runs):
-        for program, meetings in zip(options.programs, results, strict=True):
-            with tempfile.TemporaryDirectory() as folder:
-                meetings.append(Meeting(program.resolve(), Path(folder)))
-                meetings[-1].fill([options.past_calls, *sizes])
-                meetings[-1].measure(options.file_bytes)
-    print("| median (worst) |", " takes, ms | oldest frame, ms | missed |" * len(results))
-    for label in results[0][0].took_ms:
-        print(f"| {label} |", " | ".join(cell(meetings, label) for meetings in results), "|")
+    with ExitStack() as folders:
+        meetings = [
+            Meeting(program.resolve(), Path(folders.enter_context(tempfile.TemporaryDirectory())))
+            for program in options.programs
+        ]
+        with ThreadPoolExecutor() as pool:
+            list(pool.map(lambda meeting: meeting.fill([options.past_calls, *sizes]), meetings))
+        for meeting in meetings * options.runs:
+            meeting.measure(options.file_bytes)
+    print("| median (worst) |", " takes, ms | oldest frame, ms | missed |" * len(meetings))
+    for label in meetings[0].took_ms:
+        print(f"| {label} |", " | ".join(cell(meeting, label) for meeting in meetings), "|")
 
 
 if __name__ == "__main__":

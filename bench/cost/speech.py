@@ -50,10 +50,10 @@ class Talker:
                 time.sleep(GAP_S - time.monotonic() % GAP_S)
 
     def listen(self) -> None:
-        """A frame that is missed counts as old as the deadline."""
+        """A frame that is missed counts as old as the deadline, unless it was before the first."""
         for notice in self.notices():
             if notice[0] == FRAME:
                 self.ages_ms.append((now_us() - struct.unpack_from("<q", notice, SENT_AT)[0]) / 1000)
-            elif notice[0] == MISSED:
+            elif notice[0] == MISSED and self.ages_ms:
                 first, last = struct.unpack("<II", notice[-8:])
                 self.ages_ms += [DEADLINE_MS] * (last - first + 1)

@@ -205,9 +205,9 @@ class Meeting {
   bool has_all_copies(size_t copies) const {
     return copies >= std::min(Custody::kCopies, roster_.other_nodes());
   }
+  // All at once, which takes too long for a node in a call: see AttendanceSheet.
   std::vector<Attendee> attendance() const;
-  // The same with the names that people gave, and none vouched for.
-  std::vector<Attendee> claimed_attendance() const;
+  bool is_present(const PeerId& id, RunTag run) const;
   // The nodes that have fallen silent with no goodbye, and are not back.
   std::vector<Silent> silent_nodes(Instant now) const;
   Date members_date() const;
@@ -290,7 +290,6 @@ class Meeting {
   Company company(Instant now) const;
   Result<> check_can_order(Instant now, const PeerId& chair, const Action& action) const;
   std::multimap<PeerId, Date> records_since(Date date) const;
-  bool is_present(const PeerId& id, RunTag run) const;
   Situation situation_for(Instant now, const Action& action);
   Result<> give_order(Instant now, const Action& action);
   void tend_door(Instant now);

@@ -1,6 +1,7 @@
 // The part of Meeting that gives orders, and decides whom to serve by them.
 
 #include "base/algorithms.h"
+#include "meeting/attendance_sheet.h"
 #include "meeting/meeting.h"
 #include "meeting/warnings.h"
 
@@ -228,14 +229,15 @@ Situation Meeting::situation_for(Instant now, const Action& action) {
   situation.node_of = std::bind_front(&Meeting::node_of, this);
   situation.ballots = &history_.ballots();
   situation.count = [this, now](const Poll& poll) {
-    return teller_.count_for_close(history_moment(now), poll, claimed_attendance());
+    return teller_.count_for_close(history_moment(now), poll, AttendanceSheet{*this}.claimed_by_voters(poll));
   };
   std::erase(situation.present, &mesh_.self());
   situation.present.insert(situation.present.begin(), &mesh_.self());
   if (has_roll(action)) situation.company = company(now);
   const std::optional<PeerId> id = PeerId::parse(action.who);
   if (!action.who.empty() && !(id && roster_.find(*id))) {
-    for (Attendee& row : attendance()) situation.visitors.push_back({row.id, std::move(row.name)});
+    for (Attendee& row : AttendanceSheet{*this}.last_visits())
+      situation.visitors.push_back({row.id, std::move(row.name)});
     for (const PeerId& node : history_.ballots().nodes()) situation.relays.push_back({node});
     for (const Member* node : roster_.relays()) situation.relays.push_back({node->id, node->name});
   }

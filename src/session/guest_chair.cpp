@@ -110,13 +110,18 @@ Result<> GuestChair::ask_for_attendance(Instant now, uint32_t number) {
 
 void GuestChair::give_attendance(Instant now) {
   const auto [number, asked_at] = attendance_asked_.front();
-  const std::optional<meeting::Verdict> verdict =
-      meeting_.verdict(meeting::Matter::attendance, asked_at, now);
-  if (!verdict) return;
+  if (!attendance_) {
+    const std::optional<meeting::Verdict> verdict =
+        meeting_.verdict(meeting::Matter::attendance, asked_at, now);
+    if (!verdict) return;
+    attendance_.emplace(meeting_);
+    attendance_verdict_ = verdict_to_json(*verdict)["verdict"];
+  }
+  answer_in_pieces(number, next_csv(*attendance_).value_or(""));
+  if (!attendance_->has_given_all()) return;
+  attendance_.reset();
   attendance_asked_.pop_front();
-  answer_in_pieces(number, attendance_to_csv(meeting_.attendance()));
-  const std::string words = verdict_to_json(*verdict)["verdict"];
-  answer(number, Answer::done, bytes_of(words));
+  answer(number, Answer::done, bytes_of(attendance_verdict_));
 }
 
 Result<> GuestChair::ask_for_minutes(Instant now, uint32_t number, const PeerId& guest, Reader in) {

@@ -3,6 +3,7 @@
 #include <deque>
 #include <list>
 
+#include "meeting/attendance_sheet.h"
 #include "meeting/votes/close_wait.h"
 #include "session/meeting_json.h"
 #include "webrtc/sctp.h"
@@ -63,9 +64,11 @@ class GuestChair {
 
   meeting::Meeting& meeting_;
   MakeMinutes make_minutes_;
-  std::vector<meeting::Entry> drafts_;                         // the latest, until they are signed
-  std::list<Given> given_;                                     // until another member holds them
-  std::deque<std::pair<uint32_t, Instant>> attendance_asked_;  // until there is a verdict
+  std::vector<meeting::Entry> drafts_;  // the latest, until they are signed
+  std::list<Given> given_;              // until another member holds them
+  std::deque<std::pair<uint32_t, Instant>> attendance_asked_;
+  std::optional<meeting::AttendanceSheet> attendance_;  // for the first of those, once there is a verdict
+  std::string attendance_verdict_;
   std::optional<Closing> closing_;
   std::optional<Minutes> minutes_;
   std::deque<Bytes> answers_;

@@ -418,6 +418,12 @@ std::string saved_message_to_json(const Entry& message, const Transcript& transc
   return dump(message_to_json(message, transcript, log, visits, meeting::ChatState::received));
 }
 
+std::optional<std::string> next_csv(meeting::AttendanceSheet& sheet) {
+  const bool is_first = !sheet.has_begun_to_give();
+  const std::optional<std::vector<Attendee>> rows = sheet.next_part();
+  return rows ? std::optional{attendance_to_csv(*rows, is_first)} : std::nullopt;
+}
+
 std::string attendance_to_csv(std::span<const Attendee> attendees, bool with_heading) {
   std::string csv = with_heading ? "name,id,vouched,arrived,left,end,admitted\n" : "";
   for (const Attendee& each : attendees) {

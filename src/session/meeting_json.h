@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/result.h"
+#include "meeting/attendance_sheet.h"
 #include "meeting/meeting.h"
 #include "session/kept_vote.h"
 
@@ -62,5 +63,7 @@ std::string saved_message_to_json(const meeting::Entry& message, const meeting::
                                   const meeting::Log& log, const meeting::Attendance& visits);
 std::string csv_text(const std::string& text);
 std::string attendance_to_csv(std::span<const meeting::Attendee> attendees, bool with_heading = true);
+// Of its next part. The first has the heading.
+std::optional<std::string> next_csv(meeting::AttendanceSheet& sheet);
 
 }  // namespace tidemesh

@@ -1,5 +1,7 @@
 #include "session/votes_json.h"
 
+#include "meeting/attendance_sheet.h"
+
 #include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
@@ -65,7 +67,8 @@ Result<std::string> ballots_to_csv(const meeting::Meeting& meeting, const std::s
   if (!poll) return tl::unexpected{poll.error()};
   std::string csv = "name,id,vouched,choice,counted,taken_by\n";
   for (const auto& [voter, name, certificate] :
-       list_ballots(log, meeting.history().ballots(), *poll, meeting.claimed_attendance())) {
+       list_ballots(log, meeting.history().ballots(), *poll,
+                    meeting::AttendanceSheet{meeting}.claimed_by_voters(*poll))) {
     csv += fmt::format("{},{},{},{},{},{:.8}\n", csv_text(name), voter.id.to_string(),
                        certificate != nullptr ? "yes" : "no",
                        csv_text(poll->question().choices[voter.paper.choice]),

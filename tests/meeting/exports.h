@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "meeting/attendance_sheet.h"
 #include "meeting/meeting.h"
 
 namespace tidemesh::meeting {
@@ -34,7 +35,7 @@ inline Exports exports_of(const Meeting& at) {
         fmt::format("{}: {} struck {}", vote.question, fmt::join(vote.counts, " "), vote.struck));
   for (const Poll& poll : polls_in(at.log())) {
     for (const auto& [voter, name, certificate] :
-         list_ballots(at.log(), history.ballots(), poll, at.claimed_attendance())) {
+         list_ballots(at.log(), history.ballots(), poll, AttendanceSheet{at}.claimed_by_voters(poll))) {
       all["ballots"].push_back(fmt::format("{} {:.8} {}: {} vouched {} for {} fate {}", poll.question().text,
                                            voter.id.to_string(), voter.paper.revision, name,
                                            certificate != nullptr, voter.paper.choice,

@@ -1,5 +1,6 @@
 // Visits, messages and ballots keep the names of their time.
 
+#include "meeting/attendance_sheet.h"
 #include "meeting/room.h"
 #include "meeting/votes/ballot_list.h"
 
@@ -50,7 +51,7 @@ class APastCall : public Room {
     }
     for (const Poll& poll : polls_in(at.log())) {
       for (const ListedBallot& row :
-           list_ballots(at.log(), at.history().ballots(), poll, at.claimed_attendance()))
+           list_ballots(at.log(), at.history().ballots(), poll, AttendanceSheet{at}.claimed_by_voters(poll)))
         all.push_back(row.name + (row.certificate != nullptr ? "!" : ""));
     }
     return all;

@@ -21,7 +21,6 @@ constexpr size_t kStalledForSpeechBytes = 8 << 20;
 // Answers cannot be dropped, so a client that asks and never reads has to be cut off.
 constexpr size_t kMaxOutputBytes = 16 << 20;
 constexpr size_t kMaxWaitingAnswers = 65536;
-constexpr size_t kAttendeesAtOnce = 1000;  // about a millisecond of the loop's time
 // A frame may wait behind this much of a file, which takes a tenth of a millisecond to hash.
 constexpr size_t kFileBytesAtOnce = 128 << 10;
 constexpr size_t kMaxOwedStreams = 16384;
@@ -78,7 +77,7 @@ void ApiSession::handle_message(ByteView message) {
   if (!greeted_) return end(type, done.error().message);
   if (!done) refuse(type, done.error());
   if (output_.size() + answers_bytes_ > kMaxOutputBytes ||
-      answers_.size() + invitations_asked_at_.size() > kMaxWaitingAnswers)
+      answers_.size() + invitations_asked_at_.size() + attendance_.waiting() > kMaxWaitingAnswers)
     end(type, "too many answers are unread");
 }
 
@@ -297,25 +296,23 @@ Result<> ApiSession::handle(const api::Browse& request) {
 }
 
 Result<> ApiSession::handle(api::GetAttendance) {
-  if (const Result<> allowed = hub_.check_may_read(); !allowed) return allowed;
-  std::string csv = attendance_to_csv(hub_.node().meeting().attendance());
-  if (csv.size() >= api::kMaxNoticeBytes)
-    return fail(
-        "the attendance is too long for one answer; use get_attendance_part, or `tidemesh attendance`");
-  return reply(api::Attendance{std::move(csv)});
+  return ask_for_attendance(AttendanceAnswers::Asked::whole);
+}
+Result<> ApiSession::handle(api::GetAttendancePart) {
+  return ask_for_attendance(AttendanceAnswers::Asked::part);
 }
 
-Result<> ApiSession::handle(api::GetAttendancePart) {
-  if (const Result<> allowed = hub_.check_may_read(); !allowed) return allowed;
-  const bool begins = !attendance_;
-  if (begins)
-    std::tie(attendance_, attendees_given_) = std::pair{hub_.node().meeting().attendance(), size_t{0}};
-  const auto rows = std::span{*attendance_}.subspan(
-      attendees_given_, std::min(attendance_->size() - attendees_given_, kAttendeesAtOnce));
-  attendees_given_ += rows.size();
-  api::Attendance part{attendance_to_csv(rows, begins)};
-  if (part.csv.empty()) attendance_.reset();
-  return reply(std::move(part));
+Result<> ApiSession::ask_for_attendance(AttendanceAnswers::Asked asked) {
+  return hub_.check_may_read().map([&] {
+    attendance_.ask(asked);
+    give_attendance();
+  });
+}
+
+void ApiSession::give_attendance() {
+  if (ended_) return;
+  if (const std::optional<api::Notice> answer = attendance_.poll(hub_.node().meeting())) reply(*answer);
+  if (attendance_.waiting() > 0) hub_.host().on_request();
 }
 
 Result<> ApiSession::handle(const api::GetOverview& request) {
@@ -467,6 +464,7 @@ void ApiSession::flush() {
   release_frames();
   give_answers();
   give_invitations();
+  give_attendance();
   if (guests_->tend(hub_.host().now(), output_)) hub_.host().on_request();
   if (!files_.is_at_rest() && !ended_) go_on_with_files();
   if (follower_ && !ended_ && !stalled()) {

@@ -7,6 +7,7 @@
 
 #include "client/codec.h"
 #include "daemon/api/answer.h"
+#include "daemon/api/attendance_answers.h"
 #include "daemon/api/held_frames.h"
 #include "session/file_session.h"
 #include "session/meeting_follower.h"
@@ -105,6 +106,8 @@ class ApiSession {
   void answer_in_turn(ActionReply answer);
   void give_answers();
   void give_invitations();
+  Result<> ask_for_attendance(AttendanceAnswers::Asked asked);
+  void give_attendance();
   void notice_frozen_player();
   void skip_own_speech(uint32_t frames);
   void go_on_with_files();
@@ -138,8 +141,7 @@ class ApiSession {
   std::deque<ActionReply> answers_;  // to its actions, in order
   size_t answers_bytes_ = 0;
   std::deque<Instant> invitations_asked_at_;
-  std::optional<std::vector<meeting::Attendee>> attendance_;  // while it is given in parts
-  size_t attendees_given_ = 0;
+  AttendanceAnswers attendance_;
   HeldFrames held_;
   std::unique_ptr<LocalGuests> guests_;
   FileSession files_;

@@ -1,6 +1,5 @@
 #include "meeting/history/attendance.h"
 
-#include <boost/endian/conversion.hpp>
 #include <ranges>
 
 namespace tidemesh::meeting {
@@ -70,18 +69,6 @@ void add_visits(std::vector<Attendee>& rows, const PeerId& id, const Attendance:
   }
 }
 
-// It sorts without a look at its seat. Thirty large calls leave 120,000, and the node's loop waits meanwhile.
-struct SeatRef {
-  PeerId who;
-  Date arrived = 0;
-  const Attendance::Seat* seat = nullptr;
-  const Attendance::Run* host = nullptr;
-  bool is_host_present = false;
-  bool was_wrongly_given = false;
-
-  uint64_t start_of_key() const { return boost::endian::load_big_u64(who.key.data()); }
-};
-
 // A seat that its host never gave up lasts as long as the host was heard.
 Attendee row_of(const Attendance::Seat& seat, const Attendance::Run& host, bool is_host_present) {
   Attendee row{seat.who, seat.name, seat.arrived};
@@ -98,43 +85,10 @@ Attendee row_of(const Attendance::Seat& seat, const Attendance::Run& host, bool 
   return row;
 }
 
-// A key is at one host at a time, so its latest seat says how a visit ended. One who had slipped in begins
-// another visit with its first rightful seat.
-void add_guests(std::vector<Attendee>& rows, std::vector<SeatRef> seats) {
-  std::ranges::sort(seats, [](const SeatRef& a, const SeatRef& b) {
-    if (a.start_of_key() != b.start_of_key()) return a.start_of_key() < b.start_of_key();
-    return a.who == b.who ? a.arrived < b.arrived : a.who < b.who;
-  });
-  rows.reserve(rows.size() + seats.size());
-  const SeatRef* before = nullptr;
-  for (const SeatRef& each : seats) {
-    Attendee row = row_of(*each.seat, *each.host, each.is_host_present);
-    const bool is_same = before && before->who == row.id && before->seat->end != End::goodbye &&
-                         (each.was_wrongly_given || !before->was_wrongly_given);
-    if (is_same && (rows.back().end == Ending::present ||
-                    row.arrived <= std::max(before->arrived, rows.back().left) + kLongestMove)) {
-      row.arrived = rows.back().arrived;
-      rows.pop_back();
-    } else if (each.seat->end == End::goodbye && each.seat->until == each.seat->arrived &&
-               &each != &seats.back() && std::next(&each)->who == each.who &&
-               std::next(&each)->seat->run == each.seat->run) {
-      continue;  // it only told of the end of that guest's visit before, and that is known
-    }
-    rows.push_back(std::move(row));
-    before = &each;
-  }
-}
-
-// Each row is moved once.
 std::vector<Attendee> by_arrival(std::vector<Attendee> rows) {
-  std::vector<std::pair<Date, Attendee*>> order;
-  order.reserve(rows.size());
-  for (Attendee& row : rows) order.emplace_back(row.arrived, &row);
-  std::ranges::sort(order);
-  std::vector<Attendee> sorted;
-  sorted.reserve(rows.size());
-  for (Attendee* row : order | std::views::values) sorted.push_back(std::move(*row));
-  return sorted;
+  if (!std::ranges::is_sorted(rows, {}, &Attendee::arrived))
+    std::ranges::stable_sort(rows, {}, &Attendee::arrived);
+  return rows;
 }
 
 }  // namespace
@@ -188,6 +142,7 @@ void Attendance::review(const PeerId& id, RunTag run) {
 
 void Attendance::add(const Entry& entry) {
   old_.add(entry);
+  if (entry.as<Visit>() || entry.as<Attended>()) people_.try_emplace(entry.author);
   if (const auto* batch = entry.as<GuestVisits>()) add(entry.author, *batch);
   if (const auto* word = entry.as<Unadmitted>())
     unadmitted_.emplace(word->who, word->date, entry.author, entry.stamp);
@@ -215,7 +170,8 @@ void Attendance::add(const Entry& entry) {
 
 void Attendance::add(const PeerId& host, const GuestVisits& batch) {
   hosts_of_batches_.push_back(batch.host);
-  Run& run = runs_[{host, batch.host}];
+  Runs::value_type& keyed = *runs_.try_emplace({host, batch.host}).first;
+  Run& run = keyed.second;
   if (batch.number >= run.batch) std::tie(run.batch, run.guests) = std::tie(batch.number, batch.count);
   run.outlasts = std::max(run.outlasts, batch.outlasts.value_or(0));
   with_gaps_.erase({host, batch.host});
@@ -223,9 +179,19 @@ void Attendance::add(const PeerId& host, const GuestVisits& batch) {
   review(host, batch.host);
   for (const auto& [number, pass, date] : batch.came) {
     Seat& seat = run.seats[number];
-    if (batch.number >= seat.named_in)
-      seat = {pass.who,     pass.run, seat.end,   pass.since,   pass.name,
-              batch.number, date,     seat.until, seat.ended_in};
+    if (batch.number < seat.named_in) continue;
+    if (seat.run != RunTag{})
+      std::erase_if(people_.at(seat.who), [&](const SeatAt& at) { return at.seat == &seat; });
+    seat = {pass.who,     pass.run, seat.end,   pass.since,   pass.name,
+            batch.number, date,     seat.until, seat.ended_in};
+    if (seat.run == RunTag{}) continue;
+    const auto is_earlier = [](const SeatAt& a, const SeatAt& b) {
+      if (a.arrived != b.arrived) return a.arrived < b.arrived;
+      return std::tie(a.host->first, a.number) < std::tie(b.host->first, b.number);
+    };
+    const SeatAt added{date, &keyed, number, &seat};
+    std::vector<SeatAt>& seats = people_[seat.who];
+    seats.insert(std::ranges::upper_bound(seats, added, is_earlier), added);
   }
   for (const auto& [number, date, end] : batch.went) {
     Seat& seat = run.seats[number];
@@ -255,9 +221,9 @@ std::set<PeerId> Attendance::arrivals_since(Date date) const {
   std::set<PeerId> ids;
   for (const auto& [key, run] : runs_) {
     if (run.last_visit() && run.last_visit()->arrived + kDatesDifferBy >= date) ids.insert(key.first);
-    for (const Seat& seat : run.seats | std::views::values) {
-      if (seat.run != RunTag{} && seat.arrived + kDatesDifferBy >= date) ids.insert(seat.who);
-    }
+  }
+  for (const auto& [id, seats] : people_) {
+    if (!seats.empty() && seats.back().arrived + kDatesDifferBy >= date) ids.insert(id);
   }
   return ids;
 }
@@ -300,14 +266,15 @@ bool Attendance::was_wrongly_given(const Seat& seat, const PeerId& host) const {
   return false;
 }
 
+std::span<const Attendance::SeatAt> Attendance::seats_of(const PeerId& guest) const {
+  const auto found = people_.find(guest);
+  return found == people_.end() ? std::span<const SeatAt>{} : found->second;
+}
+
 const Attendance::Seat* Attendance::latest_seat_of(const PeerId& guest) const {
-  const Seat* latest = nullptr;
-  for (const Run& run : runs_ | std::views::values) {
-    for (const Seat& seat : run.seats | std::views::values) {
-      if (seat.who == guest && (!latest || seat.since > latest->since)) latest = &seat;
-    }
-  }
-  return latest;
+  const std::span<const SeatAt> seats = seats_of(guest);
+  if (seats.empty()) return nullptr;
+  return std::ranges::max(seats, {}, [](const SeatAt& at) { return at.seat->since; }).seat;
 }
 
 const Attendance::Run* Attendance::find(const PeerId& id, RunTag run) const {
@@ -321,19 +288,51 @@ bool Attendance::has_visit_of(const Member& person, const Member& node) const {
   return std::ranges::any_of(run->seats, [&](const auto& each) { return each.second.run == person.run; });
 }
 
-std::vector<Attendee> Attendance::rows(const std::function<bool(const PeerId&, RunTag)>& is_present,
-                                       const OldVisits::MayHaveBeenOut& may_have_been_out) const {
-  std::vector<Attendee> rows = old_.rows(may_have_been_out);
-  std::vector<SeatRef> seats;
-  for (const auto& [key, run] : runs_) {
-    const bool is_here = is_present(key.first, key.second);
-    add_visits(rows, key.first, run, is_here);
-    for (const Seat& seat : run.seats | std::views::values) {
-      if (seat.run != RunTag{})
-        seats.push_back({seat.who, seat.arrived, &seat, &run, is_here, was_wrongly_given(seat, key.first)});
+// A key is at one host at a time, so its latest seat says how a visit ended. One who had slipped in begins
+// another visit with its first rightful seat.
+void Attendance::add_seats(std::vector<Attendee>& rows, std::span<const SeatAt> seats,
+                           const IsPresent& is_present) const {
+  const Seat* before = nullptr;
+  bool had_slipped_in = false;
+  for (const SeatAt& each : seats) {
+    const Seat& seat = *each.seat;
+    const auto& [host, run] = *each.host;
+    Attendee row = row_of(seat, run, seat.end == End::open && is_present(host.first, host.second));
+    const bool has_slipped_in = was_wrongly_given(seat, host.first);
+    const bool is_same = before && before->end != End::goodbye && (has_slipped_in || !had_slipped_in);
+    if (is_same && (rows.back().end == Ending::present ||
+                    row.arrived <= std::max(before->arrived, rows.back().left) + kLongestMove)) {
+      row.arrived = rows.back().arrived;
+      rows.pop_back();
+    } else if (seat.end == End::goodbye && seat.until == seat.arrived && &each != &seats.back() &&
+               std::next(&each)->seat->run == seat.run) {
+      continue;  // it only told of the end of that guest's visit before, and that is known
     }
+    rows.push_back(std::move(row));
+    before = &seat;
+    had_slipped_in = has_slipped_in;
   }
-  add_guests(rows, std::move(seats));
+}
+
+std::vector<Attendee> Attendance::rows(const IsPresent& is_present,
+                                       const OldVisits::MayHaveBeenOut& may_have_been_out) const {
+  const std::vector<Attendee> old = old_rows(may_have_been_out);
+  std::vector<Attendee> rows;
+  for (const PeerId& id : people_ | std::views::keys)
+    std::ranges::move(rows_of(id, old, is_present, Part::all), std::back_inserter(rows));
+  return by_arrival(std::move(rows));
+}
+
+std::vector<Attendee> Attendance::rows_of(const PeerId& id, std::span<const Attendee> old_rows,
+                                          const IsPresent& is_present, Part part) const {
+  const auto old = std::ranges::equal_range(old_rows, id, {}, &Attendee::id);
+  std::vector<Attendee> rows(old.begin(), old.end());
+  for (auto each = runs_.lower_bound({id, RunTag{}}); each != runs_.end() && each->first.first == id; ++each)
+    add_visits(rows, id, each->second, is_present(id, each->first.second));
+  std::span<const SeatAt> seats = seats_of(id);
+  while (part == Part::last_day && !seats.empty() && seats.back().arrived - seats.front().arrived > kDay)
+    seats = seats.subspan(1);
+  add_seats(rows, seats, is_present);
   return by_arrival(std::move(rows));
 }
 
@@ -342,17 +341,13 @@ std::vector<Attendee> Attendance::rows_of(const PeerId& id, Date since) const {
   for (auto each = runs_.lower_bound({id, RunTag{}}); each != runs_.end() && each->first.first == id; ++each)
     add_visits(rows, id, each->second, false);
   if (!rows.empty()) return by_arrival(std::move(rows));
-  std::vector<SeatRef> seats;
-  for (const auto& [key, run] : runs_) {
+  std::vector<SeatAt> seats;
+  std::ranges::copy_if(seats_of(id), std::back_inserter(seats), [&](const SeatAt& at) {
     // Seats are numbered as they are taken. The last may be known only by its end.
-    if (run.seats.empty()) continue;
-    if (const Seat& last = run.seats.rbegin()->second; std::max(last.arrived, last.until) < since) continue;
-    for (const Seat& seat : run.seats | std::views::values) {
-      if (seat.who == id)
-        seats.push_back({id, seat.arrived, &seat, &run, false, was_wrongly_given(seat, key.first)});
-    }
-  }
-  add_guests(rows, std::move(seats));
+    const Seat& last = at.host->second.seats.rbegin()->second;
+    return std::max(last.arrived, last.until) >= since;
+  });
+  add_seats(rows, seats, [](const auto&...) { return false; });
   return rows;
 }
 

@@ -59,6 +59,21 @@ class Attendance {
     bool may_have_more() const;
   };
 
+  using Runs = std::map<std::pair<PeerId, RunTag>, Run>;
+  // A seat that a guest has had.
+  struct SeatAt {
+    Date arrived;
+    const Runs::value_type* host;
+    uint64_t number;
+    const Seat* seat;
+  };
+  using IsPresent = std::function<bool(const PeerId&, RunTag)>;
+  enum class Part : bool { all, last_day };  // that is the last on which the person came
+
+  Attendance() = default;
+  Attendance(Attendance&&) = default;
+  Attendance& operator=(Attendance&&) = default;
+
   // It takes any entry, and keeps what it needs.
   void add(const Entry& entry);
   // By its passes. Null if that guest has had none.
@@ -85,9 +100,18 @@ class Attendance {
   std::optional<Date> last_unadmitted(const PeerId& id, Date from, Date until) const;
 
   // In the order of their arrival. No name is vouched for, and no row marked as not admitted.
-  std::vector<Attendee> rows(const std::function<bool(const PeerId&, RunTag)>& is_present,
+  std::vector<Attendee> rows(const IsPresent& is_present,
                              const OldVisits::MayHaveBeenOut& may_have_been_out) const;
-  // The same for one key. It takes no run for present, and may leave out what began before that date.
+  // Every key that may have a row, with its seats in the order of their arrival.
+  const std::map<PeerId, std::vector<SeatAt>>& people() const { return people_; }
+  // By key. Only releases up to 0.2.0 wrote these.
+  std::vector<Attendee> old_rows(const OldVisits::MayHaveBeenOut& may_have_been_out) const {
+    return old_.rows(may_have_been_out);
+  }
+  // As rows(), for one key.
+  std::vector<Attendee> rows_of(const PeerId& id, std::span<const Attendee> old_rows,
+                                const IsPresent& is_present, Part part) const;
+  // It takes no run for present, has no old rows, and may leave out what began before that date.
   std::vector<Attendee> rows_of(const PeerId& id, Date since) const;
   // The ends of the visits and seats that are over, from that date on.
   std::multimap<PeerId, Date> ends_since(Date date,
@@ -99,8 +123,12 @@ class Attendance {
   void add(const PeerId& host, const GuestVisits& batch);
   void review(const PeerId& id, RunTag run);
   bool was_wrongly_given(const Seat& seat, const PeerId& host) const;
+  std::span<const SeatAt> seats_of(const PeerId& guest) const;
+  void add_seats(std::vector<Attendee>& rows, std::span<const SeatAt> seats,
+                 const IsPresent& is_present) const;
 
-  std::map<std::pair<PeerId, RunTag>, Run> runs_;
+  Runs runs_;
+  std::map<PeerId, std::vector<SeatAt>> people_;  // it points into runs_
   OldVisits old_;
   // By person, date, who said so, and when.
   std::set<std::tuple<PeerId, Date, PeerId, Date>> unadmitted_;

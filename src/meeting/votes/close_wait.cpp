@@ -1,5 +1,7 @@
 #include "meeting/votes/close_wait.h"
 
+#include "meeting/attendance_sheet.h"
+
 #include <fmt/format.h>
 
 namespace tidemesh::meeting {
@@ -25,16 +27,18 @@ std::vector<Silent> not_back_since_upgrade(const Meeting& meeting, EntryId quest
   const keepers::Block& first = meeting.history().holdings().chain().line().front()->block;
   const Entry* asked = meeting.log().orders().find(question);
   if (first.era == kEraOfFounding || asked == nullptr || asked->stamp >= first.date) return {};
-  std::map<PeerId, Silent> away;
-  const std::vector<Attendee> visits = meeting.claimed_attendance();
-  for (const Attendee& visit : visits) {
-    if (visit.left == 0 || visit.left >= asked->stamp) away[visit.id] = {visit.id, visit.name};
+  std::vector<Silent> away;
+  const AttendanceSheet sheet{meeting};
+  for (const PeerId& id : meeting.history().attendance().people() | std::views::keys) {
+    std::optional<Silent> node;
+    bool is_back = meeting.roster().find(id) != nullptr;
+    for (const Attendee& visit : sheet.claimed_by(id)) {
+      if (visit.left == 0 || visit.left >= asked->stamp) node = {visit.id, visit.name};
+      is_back |= visit.until() >= first.date;
+    }
+    if (node && !is_back) away.push_back(*node);
   }
-  for (const Attendee& visit : visits) {
-    if (visit.until() >= first.date || meeting.roster().find(visit.id) != nullptr) away.erase(visit.id);
-  }
-  const auto nodes = away | std::views::values;
-  return {nodes.begin(), nodes.end()};
+  return away;
 }
 
 }  // namespace
