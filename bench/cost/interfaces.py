@@ -100,7 +100,7 @@ class Meeting:
             subprocess.run([*past_calls, invitation], stdout=file, check=True)
         with self.running, self.timing("the first start, until the keepers have saved it all"):
             self.start_node("Ana", "host")
-            wait_until(lambda: self.succeeds("Ana", "vote"))
+            wait_until(lambda: self.succeeds("Ana", "chat"))
             self.ask("Ana", "leave")
 
     def meet(self) -> None:
