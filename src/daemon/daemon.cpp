@@ -100,6 +100,7 @@ class Daemon {
     do_chores();
     loop_.run([this](Instant now) {
       if (keeper_->tend(now)) loop_.turn_soon();  // for the answers that waited
+      loop_.turn_by(keeper_->next_write());
       if (file_keeper_.tend(now)) loop_.turn_soon();
       find_doors(now);
       learn_door_keepers(now);

@@ -65,7 +65,8 @@ void NodeLoop::keep_tunnel_ready(https::Tunnel::Config config,
 }
 
 Instant NodeLoop::next_wake() const {
-  return std::min({node_.next_wake(), guests_.next_wake(), web_door_ ? web_door_->next_wake() : kNever});
+  return std::min(
+      {turn_by_, node_.next_wake(), guests_.next_wake(), web_door_ ? web_door_->next_wake() : kNever});
 }
 
 void NodeLoop::run(const std::function<void(Instant)>& after_turn) {

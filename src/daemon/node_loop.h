@@ -42,6 +42,8 @@ class NodeLoop {
   void run(const std::function<void(Instant)>& after_turn);
   // For after a call to the node from outside a turn.
   void turn_soon() { turn_wanted_ = true; }
+  // For after a turn: the next comes no later.
+  void turn_by(Instant latest) { turn_by_ = latest; }
   // Asked a second time, it does not wait for the hand-over.
   void leave();
   const UdpSocket& socket() const { return socket_; }
@@ -79,6 +81,7 @@ class NodeLoop {
   std::vector<Datagram> outbox_{UdpSocket::kBatch};
 
   bool turn_wanted_ = false;
+  Instant turn_by_ = kNever;
   Instant give_up_at_ = kNever;  // set while leaving
   Instant report_at_ = kNever;   // on the handover
 

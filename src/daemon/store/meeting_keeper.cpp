@@ -122,7 +122,7 @@ bool MeetingKeeper::tend(Instant now) {
   const bool ended = written_;
   if (ended) take_outcome(now);
   note_cap_debt();
-  if (!writing_.valid() && has_work(now)) start_writing(now);
+  if (now >= next_write()) start_writing(now);
   return ended || has_read;
 }
 
@@ -147,17 +147,18 @@ std::optional<Result<>> MeetingKeeper::outcome_of(uint64_t write) const {
   return write <= ended_ ? std::optional{outcome_} : std::nullopt;
 }
 
-bool MeetingKeeper::has_work(Instant now) const {
+Instant MeetingKeeper::next_write() const {
+  if (writing_.valid()) return kNever;
   const meeting::Meeting& meeting = node_.meeting();
-  if (!chores_.empty() || unsaved_cap_ || meeting.organiser_key() != organiser_key_) return true;
-  if (wanted_ > begun_) return !(failed_ || !history_outcome_) || now >= written_at_ + kRetryGap;
-  const bool pressing =
-      !failed_ && history_outcome_ &&
-      (pressing_hash(meeting) != pressing_hash_ || meeting.history().handover().awaits_disk() ||
-       meeting.history().keeping().awaits_disk());
-  return (failed_ || !history_outcome_ || owing_ || meeting.has_unsaved() ||
-          meeting.history().archive().has_unsaved()) &&
-         now >= written_at_ + (pressing ? kPressingGap : kLeisurelyGap);
+  if (!chores_.empty() || unsaved_cap_ || meeting.organiser_key() != organiser_key_) return kLongAgo;
+  const bool has_failed = failed_ || !history_outcome_;
+  if (wanted_ > begun_) return has_failed ? written_at_ + kRetryGap : kLongAgo;
+  if (!has_failed && !owing_ && !meeting.has_unsaved() && !meeting.history().archive().has_unsaved())
+    return kNever;
+  const bool pressing = !has_failed && (pressing_hash(meeting) != pressing_hash_ ||
+                                        meeting.history().handover().awaits_disk() ||
+                                        meeting.history().keeping().awaits_disk());
+  return written_at_ + (pressing ? kPressingGap : kLeisurelyGap);
 }
 
 void MeetingKeeper::start_writing(Instant now) {

@@ -25,6 +25,8 @@ class MeetingKeeper {
 
   // Call after every turn of the node: it is cheap while there is nothing to do. True if a write has ended.
   bool tend(Instant now);
+  // When it next wants to be tended, unless something happens first.
+  Instant next_write() const;
   // Call about once a second. `own` are this node's addresses, which are no use to it as doors.
   void look_around(Instant now, const Status& status, const std::vector<Address>& own,
                    const std::vector<DoorName>& removed_doors = {});
@@ -69,7 +71,6 @@ class MeetingKeeper {
   void note_title();
   void note_cap_debt();
   Result<size_t> save_log(const Invitation& stored, const Bytes& news, const std::optional<Bytes>& all);
-  bool has_work(Instant now) const;
   void start_writing(Instant now);
   // False if the log must be written again before anything is known.
   bool take_outcome(Instant now);
