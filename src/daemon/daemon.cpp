@@ -99,7 +99,11 @@ class Daemon {
     invite();
     do_chores();
     loop_.run([this](Instant now) {
-      if (keeper_->tend(now)) loop_.turn_soon();  // for the answers that waited
+      if (keeper_->tend(now)) {
+        // For the keepers' next block and the answers, which waited for the disk.
+        loop_.node().meeting().handle_timeout(now);
+        loop_.turn_soon();
+      }
       loop_.turn_by(keeper_->next_write());
       if (file_keeper_.tend(now)) loop_.turn_soon();
       find_doors(now);
