@@ -121,6 +121,8 @@ class Meeting:
         frames, into = os.pipe()
         self.start(CAMERA.split(), stdout=into)
         self.start(self.line("Ben", "publish --ivf"), stdin=frames)
+        os.close(frames)
+        os.close(into)
         time.sleep(2)
         with self.timing("`watch` another camera, until its key frame"):
             watcher = self.start(self.line("Ana", "watch Ben --ivf"), stdout=subprocess.PIPE)
@@ -129,7 +131,7 @@ class Meeting:
         watcher.kill()
         recording = self.folder / "call.mp4"
         with self.timing("`record`, until the file grows"):
-            recorder = self.start(self.line("Ana", f"record {recording} --height 720"))
+            recorder = self.start(self.line("Ana", f"record {recording} --height 720"), stdout=subprocess.DEVNULL)
             wait_until(lambda: recording.exists() and recording.stat().st_size > 5000)
         with self.timing("ending that"):
             recorder.send_signal(signal.SIGINT)
