@@ -1,4 +1,4 @@
-// Prints the records that made-up calls would have left on a node's disk, for bench/cost/commands.py.
+// Prints the records that made-up calls would have left on a node's disk, for bench/cost/interfaces.py.
 
 #include <fmt/format.h>
 
