@@ -83,6 +83,7 @@ All the other entries follow, by subject.
 - [local-health](local-health.md): one reading of a full machine, and the order in which it sheds work.
 - [speech-first](speech-first.md): where speech is lost on hosts that stall, and its shorter ways.
 - [peer-health](peer-health.md): one table for all that is held against a peer, and what could not be merged.
+- [sound-pairs](sound-pairs.md): a trace of missed frames on 600 real processes, and rules that were drawn within one run.
 - [stragglers](stragglers.md): who is late while others are not; the surcharge again, idle links, and why verdicts stay long.
 - [governor](governor.md): one place that grants every remedy, and the surcharge that won in the simulator and lost on real machines.
 - [corruption](corruption.md): what a relay that lies can do, and for how long.

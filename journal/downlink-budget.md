@@ -105,3 +105,27 @@ The strain and `DownlinkRoom` stay, with delays as their only input. They belong
 
 `StandingQueues.AreNotChargedToASlowDownlinkThatWasFoundFree` held on 24 of seeds 1 to 30 at 5079439, and holds on 13 at c3f49f2e. Its own seed is among those that fail: three of eight far viewers play 96.9 to 97.8%, with all their misses in the first four scored seconds, and nothing is late.
 The governor refused no probe in that run. The cause is not traced. The test is unchanged, and is marked as a known bug (`known.far-slow-downlink`), so it no longer fails `./dev test`.
+
+## The rules in detail
+
+As they stood when [the manual](../docs/redundancy.md) was shortened.
+
+Only a receiver sees all of its senders, so it says how much each may spend on spares. The rule above chooses within that.
+
+    room = 0.82 × the line's rate − all that comes but parity and mixes
+
+A doubled stream, an answer to a request and a probe all count as needed, and leave less room.
+
+**The line's rate** is the highest that any 20 ms of the last 4 s has shown, or what a [short downlink](../docs/rates.md) measured if that is lower. Up to 2 Mbit/s is believed for good once it has been seen.
+Video comes in bursts, so a crowded line shows its true rate before it overflows, and an ample one shows well over what it is sent. This needs no delay, and holds where datagrams come in clumps.
+But forty cameras come too evenly to show all of a line. So one whose usual queue is under 0.8 ms is taken to carry half as much again, and never to be full, unless it has been so for 300 ms on end in the last 10 s.
+
+| in turn | is granted |
+| --- | --- |
+| each voice | an equal share of the room |
+| mixes | nine tenths of what voices leave |
+| each camera | what it uses, and a share of the rest by its rate, times its loss weight if it has neither mixes nor time to ask. Parity lengthens bursts, so cameras get half as much at a usual queue of 2 ms, and a third at 4. |
+
+A grant goes to the upstream with each subscription, and lapses after 0.8 s. During a move, two upstreams share it. The sender keeps a token bucket, and the emptier that is, the more a spare must be worth.
+When the line has been full for 300 ms, every grant is taken back at once, and returns over a second. A request for repair waits while the line is full.
+Cameras that come twice because they are moving may take half of the room. Beyond that, only one at a time leaves a live upstream by its own choice.

@@ -133,3 +133,55 @@ While all are late its misses are forgotten, so its loss weight fell to 1. With 
 | that, and misses are forgotten only in an overflow | 805, 507, 591 | 1 |
 
 The rule that was kept is the one that the trace points to, and `overload/start-75` and `shock-75` held on three fresh seeds with it and without. It was chosen on the timing that had failed, and the margin is thin: more frames are still missed after such a shortage than at 5079439.
+
+## The rules in detail
+
+As they stood when [the manual](../docs/overload.md) was shortened.
+
+### Lateness
+
+Fifty times a second the governor is told the queue that two in three of the node's neighbours have at least. A node with under four neighbours is never late. Any other goes by the **rise** of that queue above its lowest mean in
+the last half minute, so a line that always keeps a queue is not late. The unit is the largest of 3 ms, half that usual queue, and two datagrams on the node's uplink.
+
+A rise of 1.3 to 3.3 units is **lateness**, which comes at once and goes in 4 to 8 s. Budgets then shrink. A miss counts a tenth as much against a relay or an upstream, and nobody is held to have withheld a stream.
+A frame is not asked for while all streams are as far behind. Misses raise no loss weight, unless the others say that they are prompt.
+
+The shared queue is nobody's fault. It is taken off a gateway's round trip before that counts as slow. While the others are late too, it is taken off a stream's age before that is compared with
+other paths' quotes. While a node is late it takes no new trunk, except to escape. Viewers with a trunk each merge again afterwards.
+
+### Pressure
+
+A node is under **pressure** once the mean of a shared queue has risen by 3 units. That lasts while the queue keeps rising by over 0.85 units, and fades in 10 s. Meanwhile:
+
+- Spare symbols cost up to 3 times their usual [price](../docs/redundancy.md), and up to 36 times during a burst's queue. A loss weight above 1 buys none.
+- Moves and handovers have the budgets of a late node, and it takes no new trunk except to escape.
+- While all streams are behind, a request waits twice that long.
+- A node that is neither a source nor a gateway puts off the load probe of its uplink.
+
+A queue on the uplink that others report too cuts the node's offer until 2.5 s after it has gone. A transfer's does so for up to 24 s.
+
+### Budgets
+
+`n` is the number of streams that the node takes or sends, and at least 24. A full budget always has one grant, unless its share is 0.
+
+| cause | for | a second | at once | share when late |
+| --- | --- | --- | --- | --- |
+| `failovers` | leaving an upstream that is dead, or has lost the stream | n | 3 n | all |
+| `reroutes` | following a handover, a proxy or a site | n | 2 n | all |
+| `dials` | links that a route or the membership needs | 200 | 400 | all |
+| `escapes` | leaving a slow upstream or a withholder, or a path that is late while most others are not or nothing is scarce | n / 4 | n / 2 | 5% |
+| `moves` | a cheaper path | n / 12 | n / 4 | 5% |
+| `handovers` | merging with another gateway, or shedding a stream. One that is leaving or swamped needs no grant. | 2 | 4 | 5% |
+| `spare_dials` | links to a roster's seats, and to standbys | 40 | 64 | 20% |
+| `announcements` | a new strength | 1 | 4 | all up to 24 members, and none from 64 |
+| `inquiries` | asking others whether they get a stream, more often than twice a second | 1 | 9 | 5% |
+| `probes` | measuring a line with padding | 50 | 50 | 20% |
+| for speech | its escapes, moves and handovers together, which are counted under those | 2 | 6 | all |
+
+A remedy that does not help gets less. An escape or a move was **in vain** if it has not lasted 2 s or frames are then being missed, and a handover if the viewers have stayed.
+Its budget is the square of the share that helped in the last 10 s, down to its share when late, or 20% for speech. Each false verdict makes the next failover wait longer.
+
+A change of strength must also have lasted for 2 s, or for 20 ms a member if that is longer.
+
+Each cause has two counters in [the status](../docs/api.md): `moves_granted` and `moves_refused`, for example. A part that is refused asks again, so
+refusals count attempts. `tidemesh-lab sim --detail` shows the grants of each second under `remedies_by_second`.

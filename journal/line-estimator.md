@@ -79,3 +79,63 @@ Sending key frames at the line's whole rate, within 85% for the second, took abo
   `busy_period` and `last_mile` stay with it, as the clocks' bounds need them.
 - A node that joins behind a running upload can cut its estimate to the floor of 86 kbit/s: two of three did, in one kernel run.
 - Loss of a tenth in long runs, between two people, can still pass for a policer.
+
+## The rules in detail
+
+As they stood when [the manual](../docs/rates.md) was shortened.
+
+A node needs no flag. It starts at about 3 Mbit/s, measures its uplink in about half a second, uses up to 85% of the line (82% of what it measured, and the rest is for probes and error), and remembers the figure for its next call on that network.
+A cap is believed until the line proves smaller, and 92% of what was measured is then used, in the next run and under another cap too, until probes find more. A node with a cap first looks at its line with probes that double from 4 KB, and sends no more than 3 Mbit/s, and then half of what they have shown, until they agree with the cap. `tidemesh status` shows the result under `Line`, and the page in *Health*.
+
+There is one measure: **the rate at which a standing queue is served.** It is the same for a plain line and for a token bucket, and needs no common clock.
+
+```
+arrival                        ,•'     A probe is a burst of padding, dealt to neighbours on five lines, who report
+time                      ,•'          when each datagram came. The fit is
+                     ,•'
+                ,•'                        arrival = lane's intercept + max(0, bytes - burst) / rate
+ • • • • • • •'   slope = 1 / rate
+ └───────────┴──────────────► bytes    Its residuals give the rate's standard error. A probe is lengthened
+     burst                             until that is under 5%, which takes a queue of about 20 ms.
+```
+
+A member who announces under 250 kbit/s, or is over 450 ms away there and back, is sent no probe while there is any other.
+A shallow buffer holds no such queue. Once a probe has overflowed it, a shorter one counts, but never for more than the line has been.
+
+Measurements that agree are merged by their errors. A surprising one counts only when a second bears it out; of two that are both higher but disagree, the lower counts. A probe of half the length checks for growth:
+once a second while the line is worse than it has been, and otherwise ever more rarely, down to twice a minute. A node that uses under half of its line, or shares it with a transfer, checks every 3.5 s that it has not shrunk, with 4 KB or 21 ms of its load.
+
+**Behind a token bucket** a probe begins by using up the tokens, which the node reckons from the bucket's depth and what it has sent since a queue last stood. Checks for shrinking then come every 7 s.
+If a line has fallen so far that the node's own camera leaves no room for that, the node sends a third less for a second, and then probes. It repeats that, every 5 to 30 s, only behind a shallow bucket.
+Where a bucket has no buffer behind it, two probes that empty it show how fast it fills. A line that has never let more than a few datagrams through at once is taken to hold 10 ms.
+
+**Probes count against the cap, and against the line.** A probe waits for room in the last second, and what follows it waits if that second would hold too much. So does the next run, if the node restarts meanwhile. But a bucket that holds about a second cannot be emptied within
+the line's rate. So probes may overfill a line, though never a cap, for 6 to 8 s after the node starts or sees a large fall. Later they do so only if the line has been better, after 30 s more and then ever more rarely, down to every 2 minutes.
+After a fall to under half of a measured rate they keep within that rate, since the line may be back, or may never have fallen. If more passes than the fallen line could carry, it is restored.
+
+**Real traffic is watched all the time.** A node's links share only its own line, so the delay that three quarters of them have in common is its queue.
+When 14 ms has stood for 60 ms and is not falling, the estimate is cut to what got through:
+
+    delivered = sent × (1 − loss) / (1 + growth of the queue)
+
+The node then sends half of that, and sees what the queue does.
+
+| the queue | so it was | and the node |
+| --- | --- | --- |
+| empties | its own | keeps the cut, and refines it with a probe |
+| stays, and moves | somebody's transfer | restores the estimate, offers a quarter of the line, and reports the queue, so that relaying moves elsewhere. Its own camera and speech keep four times the camera's rate, at full pace. |
+| stays perfectly still, or is the same both ways | a longer path | restores the estimate |
+
+A stall shows as a queue that is already falling, and cuts nothing. Loss without a queue must last 2 s, lulls of half a second aside, and is put to the same test. A quarter or more need last only 250 ms if the estimate is a guess or an earlier cut. What a long probe loses does not count. A quarter or more that is lost both ways alike is a bad link, and a rate that was told or measured is restored.
+Any other loss of that size must outlast two cuts, and only a probe then restores the estimate. Loss behind a short queue must outlast two cuts too.
+
+**The downlink** has the same estimator, with 30 ms for 500 ms. If its datagrams do not come back to back, the queue may be its senders', and must stand for 0.8 s more. It is taken to be ample until then, and what arrives meanwhile is its rate. While it is short, the node asks its
+neighbours for a burst about once a second, of at most 60 ms and 3.5% of the line, and takes everything back when two arrive faster than the estimate allows. A shaper's burst allowance looks the same.
+Once that has misled it, the node instead has the line padded to a fifth over its estimate until a short queue stands, and then rests. If no queue comes, the line has grown, which shows within about 4 s. Nothing is asked for again while the downlink has been busy for 20 ms on end: it is probably in the queue.
+
+What it does not do well:
+- A policer, which drops without queueing, is found by loss and by probes that find its bucket empty. That takes several seconds, and it can then still be overrun by up to a tenth, which is [a bug](bug-overrun-lines.md).
+- A line that grows behind a deep bucket, and has never been better, is found only while a second has room for the bucket.
+- An estimate is off by up to 3%, or 6% behind a token bucket.
+- Lines over 300 Mbit/s count as 300.
+- About one stall in a thousand is taken for a transfer, and the node offers less for 3 s.

@@ -102,3 +102,28 @@ It now reports every turn's lateness, as the daemon does, and that no longer inc
 - **A deep shortage took 12 s to end,** in that same call, since the strain nears its last overload with care. It now drops the care when room comes that no shedding has made, which gives 8 s, and the model does not relapse. Dropping it whenever there was room near the edge relapsed up to a quarter of the time.
 
 What came next is in [speech first](speech-first.md), which also changed the tail and the network's wait, and in [the table of peers](peer-health.md).
+
+## The rules in detail
+
+As they stood when [the manual](../docs/overload.md) was shortened.
+
+Each node has one reading of its own machine and line (`governor/local_health`). Shedding goes by two waits, and a stall that drains at once hardly shows in either.
+
+| wait | measured as | target while under 3% is missed | from 8% missed, or while most shed | before a tile goes, if under 4% is missed |
+| --- | --- | --- | --- | --- |
+| for a core | the median lateness of its turns, less the least ever seen | 3 ms | 0.5 ms | 12 ms or more, and 3 ms however much is missed until cameras have slowed |
+| in the network | the mean of the least queue among five timings in a row, if the way out has as much. A transfer fills only one way. | 25 ms | 5 ms | 24 ms or more, and 12 ms however much is missed until cameras have slowed |
+
+No wait counts while the node misses under 0.5% of its frames, unless most neighbours shed too, or while it takes under 250 datagrams a second.
+Its **strain** rises while a wait is over its target, and falls while both are under. It is about the logarithm of the work that is shed.
+
+| strain | what goes |
+| --- | --- |
+| 0 to 0.3 | **Remedies.** Budgets shrink as for a late node. Pictures buy no spares for their misses. An upstream gets a deadline longer to answer. The node offers at most three times what it receives, or 5 Mbit/s, so prices count datagrams too. |
+| 0.3 to 1.1 | **Rates and frames a second,** of [all cameras](../docs/rates.md), if most viewers are this far. The node wakes every 5 ms. |
+| 1.25 to 4 | **Its own pictures:** top layers, then large sizes, then tiles from the end of the user's list, down to a sixteenth. It asks for their repair late and once. From 1.4 it wakes every 10 ms. |
+
+- Speech and the node's own frames are never shed. A strained node that has not got near the end of its socket for 20 ms drops pictures' datagrams unread, if they have waited 15 ms.
+- After an overload the strain goes half-way back, and creeps on from there. Once there is plainly room it is gone within 10 s.
+- Machines that are short together draw each other to the same strain.
+- A wait that stays when all has been shed is accepted, and the pictures come back.

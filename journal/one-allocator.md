@@ -52,3 +52,40 @@ It was left out because small tests fail with it. Phones on full uplinks then pl
 - At the goal's price, a viewer with no time to ask gets no parity until it has missed two or three frames, so its worst pair stays near 98.5%.
 - Shortage days settle at 73 to 99% of the rate asked. With useless bytes at 5 or 6%, parity is no longer the reason.
 - One stream that does not come spoils the mixes of all the others, for as long as a failover lasts.
+
+## The rules in detail
+
+As they stood when [the manual](../docs/redundancy.md) was shortened.
+
+### Harm
+A frame that is expected at an age of `a` deadlines costs each of its viewers
+
+    harm(a) = weight × (110 × e^(min(a − 1, 0) / 0.035) + 5 × a)
+
+The first term is the chance of a miss, and the second the wait. A key frame counts three times, and a frame of an upper layer half.
+
+The **loss weight** is the viewer's own word, and the only feedback. It is `60^(share missed / 1%)` over the stream's last 300 frames or so, from 1 up to 60. More than three misses in a row
+are an outage and do not count, nor do those of a stream that is late as a rule. A viewer whose processor has a queue lowers its weight. A gateway passes up the mean of its dependents'.
+A viewer whose shortest round trip is over a fifth of the deadline, as a phone's is, also goes by all of its cameras together, as they miss from 0.5% to 1.5% of their last 1,200 frames, and weighs a camera at least 20 for its first 3 s. While a large cut in rates is on its way, or the viewer's downlink overflows, all misses are forgotten.
+
+**Behind a queue that all senders meet**, as at a host or a network that many share, parity gives way before mixes do. The weight that buys parity is at most 60 while the usual queue is 1 ms, 1 at about 6 ms, and 0.13 from 8; speech keeps 1.
+Mixes are held to 0.45 for each symbol at 4 ms, and 0.15 from 8 (`src/control/downlink_room.h`).
+
+A frame that falls short is not always missed. The **harm of a shortfall** is the mean of `harm` over the ways in which it can end: by the first request, by a later one, by a mix, or never.
+A host's guests each count as a viewer, and a frame's age includes the last hop of the slowest.
+
+### Price
+
+    symbol price = 0.4 + price(load) / 0.1 × max(median loss weight / 3, 1)
+
+| load | 0.4 | 0.6 | 0.7 | 0.8 | 0.9 | 1.0 |
+| --- | --- | --- | --- | --- | --- | --- |
+| symbol price | 0.5 | 0.8 | 1.6 | 3.5 | 8.9 | 24 |
+
+`price(load)` is the one that [routes and rates](../docs/rates.md) go by, for the uplinks that would carry the symbol. Rates are cut at a load of 0.9, so most parity has given way by then, and only pairs in trouble
+still get any. The last factor keeps an overload from feeding itself: when everybody is missing frames, nobody gets more for it.
+Nor does a full uplink whose queue has not been empty for half a deadline add any repair symbols of its own, whatever they seem worth.
+
+### Loss in runs
+A repair symbol that follows its frame down one path is mostly lost with it, and so is a second request. So where losses come in runs, repair symbols go through other relays if there is time.
+A request that goes unanswered is also sent to a second peer: the gateway's standby if that is as near, and otherwise the nearest of the viewer's other gateways. Every gateway keeps all the frames that it has until their deadline for that.

@@ -78,3 +78,56 @@ We took the first four for one fault, the target's rule for telling a step from 
 
 We swept the constants to see whether any were simply wrong. Each setting passed a different few of these tests, and over eight seeds none was better: doubling the cost of a gateway's
 demand took `many-bottlenecks` from 4 of 8 to 2, and `storm` from 3 of 8 to 4 of 7. A setting that passes every test's own seed could be found, and would mean nothing. We kept the defaults.
+
+## The rules in detail
+
+As they stood when [the manual](../docs/rates.md) was shortened.
+
+**Load moves first.** A gateway draws relays by their price. A viewer hears a few **quotes** with each answer from its upstream, from gateways in any region, and moves if one is cheaper
+by 0.06 plus 35% of the price. A gateway does the same for all who depend on it. Those with time to spare go round, and those without it get the quick paths. The old upstream is
+kept until the new one delivers. A source that many depend on lets only [a few lone viewers](lone-trunks.md) move to itself, at any price.
+
+**Rates give way last.** The **fair rate** of some uplinks is the rate at which their cameras would bring them to a load of 0.9:
+
+    fair rate + 80 kbit/s = (present rate + 80 kbit/s) × 0.9 / load          80 is what a camera costs at any rate
+
+Each viewer reports that of its path, under a key that only it and the source share. The source goes by a quorum of 2% and one more, so neither a liar nor a hopeless corner can cut the meeting.
+If most viewers are short it answers in 0.2 s, or in 0.6 s to a mild shortage, which gets 2.5 s below a cut rate that is at rest. Otherwise it gives load 2.5 s to move. Its own uplink and a proxy's limit it at once, since nothing can move off those; only a target at rest first lets a moment's dip pass.
+
+**The target moves only after a sign of a change, and at rest it does not move at all.** It follows the limit closely for 5 s, takes any further room of 20% until 9 s have passed, and then rests. Figures are in load.
+
+| sign | what counts |
+| --- | --- |
+| most viewers, or its own uplink, are short | by 13%, or by 6% if it is at its ceiling and the limit has just fallen. If the viewers' limit was already wandering by that much, so mild a fall must last 2.5 s. |
+| the worst off stay short | by 21%, or by 30% at its ceiling, where they first give up their parity. So no quorum of viewers stays more than that past the goal, unless cameras are at their floors. |
+| the limit steps up | by 16%, to 20% above the target or to where full rate fits. A step past the ceiling is reported only in part, and counts from 10%. Its own uplink's must step by 30%. So must that of the worst off, and stay there for 2.5 s. A dip that is over within about a second of its cut counts too. |
+| somebody joins, or a camera starts or stops | at once. Room that has crept up since the last change is taken now. |
+| there is plainly room | full rate has fitted with a tenth to spare for 2.5 s, or 70% more than the target has |
+
+A limit that has lately wandered, or whose rises had to be taken back, is believed more slowly: for the next 30 s a rise must last 5 s.
+After a wander a fall must last 2.5 s too, unless it halves the load that fits. Frames can be lost meanwhile.
+
+**Why it does not swing.**
+
+| loop | why it is stable | tried with |
+| --- | --- | --- |
+| rates | Load and the rate that made it are reported at the same age, so the fair rate hardly moves when cameras answer it. | three times the loop's delay, and encoders a second late and 20% over (`PriceLoop`) |
+| moves | Each viewer moves by chance, 0.8 times the gap in load. Its request names the most that it will pay, and a gateway counts those that it has just taken, so a stale quote brings refusals and no herd. No move is worth undoing. | three times the age of reports (`long-loop`) |
+| the two together | Prices are quoted at the rate that cameras aim for, so a cut does not take away the reason to move. While a large cut is on its way, no gateway hands a stream over by choice. | drawn days with a shortage |
+
+Code: `src/control/{price,path_cost,fair_rate,recent_limits,target}.h` are the rules, and `src/route/{quotes,path_choice,fair_rates}.h` carry them out.
+
+### Limits
+- While processors stay short, each try at a higher rate breaks promise 4's steadiness, and [can cost frames](../docs/known-issues.md).
+- A feed through `tidemesh publish` can leave out only the frames that no other needs. One with no temporal layers keeps its frame rate.
+- After a shortage that nobody was told of, routes take 10 to 20 s to settle. A rate must rest after 10, so it can rest a third, or a little more, below what fits in the end, until the next sign of a change.
+- A line that comes back by small degrees gives no such sign until 70% more load fits, or full rate with a tenth to spare. A camera can so stay at about half of the rate that fits, or at a floor of 100 kbit/s under a limit of 225.
+- Promise 4's steadiness has no exceptions, but [it is still broken](bug-restless-target.md) where a limit moves far by itself: from inside, that looks just like a change that nobody was told of.
+- Some cuts are [needless](bug-needless-cuts.md). With only thin relays in a region, cameras can stay up to a sixth under their ceiling though the meeting has twice the upload.
+- A proxy gives its cameras 31% of its uplink, even if nobody else wants the rest.
+- On an uplink of 1 Mbit/s, a key frame of 8 KB takes 64 ms, so such a camera's pairs are seldom eligible, and can miss frames. Those that are eligible play 98% (`nasty/one-megabit`).
+- Promise 4 holds for a line that shrinks untold, too. The cases in which it is still broken are [bugs](bug-overrun-lines.md).
+- Loss of a half on the way out alone, or on a line that is neither told nor yet measured, passes for congestion. It keeps a camera low until a few seconds after it ends. That is a [bug](bug-loss-or-overflow.md).
+- Where a few open members carry many behind symmetric NATs, pairs can play under 98%, and a rate can move late. Both are [bugs](bug-behind-eased-tests.md).
+- Cameras behind symmetric NATs share their own stand-in's uplink equally, and leave one that offers much under 4 Mbit/s, but do not move to even out two stand-ins.
+- Where ceilings differ widely, the fastest cameras are cut up to 15% sooner than they need be.

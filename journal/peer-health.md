@@ -41,3 +41,43 @@ The same change also added speech's rules and the budgets. Shedding's controller
 - **The lag stays** beside the tail. It sees a queue of 5 ms, and one on the way out.
 - **The chooser is one gate and one way to rank, but still six files.** Slow links and bridges could offer candidates to `PathChoice`, which would save about 70 lines, at an estimate. Both have dead bands that were tuned to their own bugs, and it was not tried.
 - **The stay of 8 s for pictures that are late anyway stays.** With the budgets and without it, `slow/busy` served 33% and not 39%, on one seed.
+
+## The rules in detail
+
+As they stood when [the manual](../docs/overload.md) was shortened.
+
+### Stragglers
+
+`governor/peer_health` is the one table of a node's peers. Relays and gateways report three figures in their offers and adverts. A **straggler** stands out in any of them, so a trouble that all share moves nothing.
+
+| figure | is | a straggler has |
+| --- | --- | --- |
+| **lag** | the mean queue on seven in eight of its neighbours' links, held for a few seconds | 1.5 to 3 times the lower quartile, or 3 ms if that is more |
+| **strain** | as above | 0.1 to 0.5 over 1.2 times the median |
+| **tail** | the share of the last 6 s for which its turns, or five timings in a row, were over 10 ms late | 0.5 to 4.5 points over 1.5 times the lower quartile |
+
+| as a | a straggler |
+| --- | --- |
+| relay | is drawn a fiftieth as often |
+| gateway | hands its streams over, quotes more for them, and is not nominated or made a standby |
+| viewer | keeps all its budgets unless it is strained, since those who would do the work have room |
+
+- From 2 points of tail, misses of a picture with that node at either end buy no spares. The pair takes no new trunk, and stays 8 s between moves. A gateway of over eight that is fed from another region is exempt, here and under lateness and pressure.
+- Where either end of a link has a tail, a probe's answer may be later before the upstream has failed: by a whole deadline from 3%.
+
+Budgets shrink, and blame is held back, only as far as the others report that they are late too.
+
+### Marks
+
+The same table holds all that is held against a peer. Any choice of a peer asks it whether that one may take the role. Only a stream's source is turned to in spite of a mark.
+
+| mark | lasts | bars it from |
+| --- | --- | --- |
+| failed to deliver | 10 deadlines, doubled each time, five times at most | sending anything, and relaying |
+| slow | while its round trip has grown, and most gateways' have not | being a gateway, or being turned to |
+| closed | while its adverts say so | being turned to |
+| dead end; disputed | 2.5 to 30 s; 60 s | being turned to for that stream |
+| withholder | 30 s | being moved to, nominated or a standby |
+| on trial | 48 s after a failure, unless its work ends that sooner | being nominated, a standby or a hub |
+| failed to relay; convicted; denounced | as the first; [while it spoils symbols](../docs/security.md); while the others can do its work | relaying |
+| poor guardian | 10 s | being a guardian |

@@ -52,3 +52,39 @@ Two people on lines of their own would take about 2.4 copies. On kernel networks
 With eight members each told the whole line, one seed in 24 starved a camera's viewers for ten seconds. Viewers outside had chosen two of its colleagues as their gateways when it started.
 Those had only a small part of the line, so frames arrived late, but the viewers stayed. Now such a member counts as closed while it serves outsiders.
 On the same 24 seeds the worst pair plays 99.8%, where it played 93.9%. Scored from 2 s after the cameras start, it plays 99.7%, where it played 35.6%.
+
+## The rules in detail
+
+As they stood when [the manual](../docs/sites.md) was shortened.
+
+### Finding each other (`mesh/site_finder`)
+
+Members that the meeting sees at one IPv4 address, or in one IPv6 /64, knock at each other's private addresses. That works behind any NAT, and needs no loopback through it.
+A link is **on the site** once its round trip has been under 8 ms, or under 1.5 ms if it goes by way of the NAT's own address. The test keeps out strangers behind a carrier's NAT
+or a company's VPN. A member could announce any address and overstate how long it held a timing, so two things are also required that do not rest on its word. The link goes to a private
+address, or into the site's own network. And the member has returned a random token from there within that round trip and 6 ms. Such a link is never a neighbour's, and none of its delays or losses count as the line's.
+
+A LAN of public IPv4 addresses is not a site, and nor is a meeting that has no member outside its LAN. Those members are ordinary peers, and their caps count all that they send.
+
+### The gateway (`relay/site`)
+
+Each member reports to the others twenty times a second. It votes for the member that is fit, then quick, then [does not stall](stalls.md), then has the most votes, then has the highest run tag. A member is fit if it can reach
+the outside and is not leaving, and is out of the running after 250 ms of silence. A link's *handicap* is its round trip, with 3 ms for each per cent that it loses.
+A member is not quick if its best link on the LAN has over 25 ms, and that link or its best to the outside is 25 ms worse than a colleague's. A newcomer follows the majority, and any member can take over with what the reports have told it.
+
+The gateway:
+
+- **takes every stream** that anybody on the site wants, as one ordinary viewer. It passes each frame on as soon as that has passed its check. A camera on the site serves the others itself;
+- **measures the line.** It alone probes, and its estimator counts what the others say that they send. They use its figures;
+- **sheds for all.** If the downlink is short, it ranks the cameras by the sum of 1 / place over the members' lists, and the others leave out what it leaves out;
+- **relays** for the meeting, with the upload that the others do not need.
+
+Any other member that is asked from outside for a stream that is not its own serves it, but tells the asker to go elsewhere, as a swamped node does.
+
+### The budget
+
+The capacity *C* is the gateway's figure for the whole line. If every member has a cap, their sum caps the site. Each of the *n* members may send
+
+> *u* + (*C* − *n u*) × its weight / all weights, and never more than its own cap,
+
+where *u* = min(450 kbit/s, 0.3 *C* / *n*) keeps up its links and its gossip. Nothing that stays on the LAN counts. A camera weighs 1, a microphone 0.15, and being the gateway 1. The parts add up to *C*, and all members work them out alike.
