@@ -15,15 +15,14 @@ struct Targets {
   double harmless_ms;
   double harmful_ms;
   double for_tiles_ms;
+  double most_heed_of_misses;  // from 0 to 1: how far they bring that down to the one for harm
 };
 // On a full machine Linux keeps light nodes within 1.5 ms, and leaves the whole backlog to the gateways. With
 // 0.8 ms in the middle, real nodes played 98.0 to 99.1% of their speech, and with this 98.9 to 99.9%.
-constexpr Targets kForCore{3, 0.5, 12};
+constexpr Targets kForCore{3, 0.5, 12, 1};
 // Where two in three hosts stall and drain slowly, 84% of speech plays with no target, and 97% with this.
-constexpr Targets kInNetwork{25, 5, 24};
-// How far misses bring the wait for tiles down to the one for harm: to 3 ms for a core. With 1, real hosts
-// that only stalled shed nine tiles in ten, and waited no less for it.
-constexpr double kMostHeedOfMisses = 0.45;
+// This mean outlasts a shock. With misses heeded in full, rates came back 1.5 s later.
+constexpr Targets kInNetwork{25, 5, 24, 0.45};
 // Shares of frames that are missed. Harm begins above what the lack of spares itself costs.
 constexpr double kHarmFrom = 0.03;
 constexpr double kHarmAt = 0.08;
@@ -98,10 +97,10 @@ double LocalHealth::shortage(double missed, double usual_strain) const {
   const double harm = std::max(ramp(missed, kHarmFrom, kHarmAt), proved);
   const double worth = std::max(ramp(missed, kUsualMissed, 3 * kUsualMissed), proved) *
                        ramp(datagrams_per_second_, kTooFewToShed, 2 * kTooFewToShed);
-  const double tiles_pay = std::max(kMostHeedOfMisses * ramp(missed, kTilesPayFrom, kTilesPayAt),
-                                    ramp(cameras_slowed_, kCamerasSpentFrom, 1));
-  const double reluctance = strain() > Strain::kTilesFrom ? 1 - tiles_pay : 0;
   const auto over = [&](Duration wait, const Targets& targets) {
+    const double tiles_pay = std::max(targets.most_heed_of_misses * ramp(missed, kTilesPayFrom, kTilesPayAt),
+                                      ramp(cameras_slowed_, kCamerasSpentFrom, 1));
+    const double reluctance = strain() > Strain::kTilesFrom ? 1 - tiles_pay : 0;
     return to_ms(wait) / std::lerp(targets.harmless_ms, targets.harmful_ms, harm) /
            std::pow(targets.for_tiles_ms / targets.harmful_ms, reluctance);
   };

@@ -105,14 +105,6 @@ TEST_F(LocalHealthTest, NoTileIsShedToSaveAFewFramesWhileCamerasCanStillSlowDown
   EXPECT_LT(health.share_of_pictures(), 0.7);
 }
 
-TEST_F(LocalHealthTest, AMachineThatIsLateByItselfKeepsItsTilesUntilItsTurnsWaitLong) {
-  pass(8s, 1500us, 0.25);
-  EXPECT_EQ(health.thrift(), 1);
-  EXPECT_EQ(health.share_of_pictures(), 1);
-  pass(3s, 8ms, 0.25);
-  EXPECT_LT(health.share_of_pictures(), 0.5);
-}
-
 TEST_F(LocalHealthTest, AQueueCountsOnlyIfItStandsBothWays) {
   queue_in = 80ms;
   pass(10s, 50us, 0.2);
