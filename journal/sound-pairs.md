@@ -99,7 +99,7 @@ With no surcharge it served 63% and not 58, but with quicker requests as well it
 ## Wrong guesses
 
 - **That a machine which is late by itself should keep its tiles** until it waits 3 ms for a core, and not 0.5. The trace speaks for it, and it was landed and taken back, [for the second time](speech-first.md#wrong-guesses).
-  Simulated `steal` then played 98.6 and 98.9% of speech against 99.0 on seed 41, and 92.6 against 94.3 on seed 42. With tiles that also came back at once it played 98.0 against 99.5.
+  Simulated `steal` then played 98.6 and 98.9% of speech against 99.0 on seed 41, and 92.6 against 94.3 on seed 42, where b0bc1c82 plays 92.7. So that may be noise, but all of it points one way. With tiles that also came back at once it played 98.0 against 99.5.
   It was drawn by host in three real runs, but next to no working host shed in those, so its gain is unknown. **The rule to try next** is to shed tiles only while speech itself is being missed.
 - **That asking sooner would help.** At two deviations there were 40% more requests, and slow viewers missed half as much again.
 - **That slow relays should be used less still.** At a thousandth, `stalls` served 77%, not 81.
