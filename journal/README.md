@@ -190,6 +190,7 @@ All the other entries follow, by subject.
 - [votes](votes.md): signed ballots that every node counts, and what a close means across a cut.
 - [minutes](minutes.md): one file for a day, made by a client so that it can show no more than the reads do.
 - [streams](streams.md): RTSP, RTMP, SRT and HLS, and how to know that a server has it all.
+- [api-corners](api-corners.md): what the local API does in cases that few clients meet.
 - [far-partners](far-partners.md): a longer, labelled deadline on one guest's last hop, and a chair's change of the meeting's.
 - [history-that-only-grows](history-that-only-grows.md): chat and visits that are never dropped, and how thin lines fetch them.
 - [observed-visits](observed-visits.md): an attendance of intervals that somebody heard, and guests whom only their host knows.

@@ -97,3 +97,11 @@ While one of a pair has moved and the other has not, what is sent is for another
 - Two chairs who open rooms at once: one opening wins, and the other's people are moved again.
 - An interpreter cannot work inside a room, or for callers.
 - No division has been played on more than three real nodes at once: `tidemesh-lab run` does not play `[rooms]`.
+
+## Smaller rules
+
+- An even division leaves chairs and interpreters in the main room, where latecomers arrive too. A guest has its host's region.
+- Mutes, votes, hands and camera places are the whole meeting's.
+- A room's frames go to no client before its user has joined, and never to a speech engine. The transcript marks the time that one spent in a room.
+- Whoever is moved out loses a room about a second after each speaker has heard of that.
+- The page turns the floor down to a fifth under an interpreter. Recordings get both at full level.

@@ -123,3 +123,21 @@ With one speaker, a voice that was broken for any reason told every guest to use
 4. The movie was made 0.5 s behind, whatever the deadline.
 
 `ARecorderThatIsHeldUp` stops a real recorder through 5 s of speech, and finds it in the file.
+
+## The full measurement
+
+`web/isolated bench/field_line.ts 60`, on real processes and four cores of a busy machine: a browser behind 128 kbit/s, 600 ms there and back, and 2% loss each way. Four others talk by turns, and its user all the time. Voices are notes over noise, and a share is of the 20 ms blocks in which the note reached the loudspeaker at half its loudness or more. Rates count every IP packet, in the busiest stretch since the field line was turned on, wherever that begins.
+
+| | Chromium | Firefox |
+| --- | --- | --- |
+| hears, % | 98.2 to 99.6, in 13 runs | 99.6 to 99.7, in 3 |
+| is heard, % | 98.7 to 99.8 | 99.3 to 99.8 |
+| kbit/s down: busiest 2 s, and 1 s | 36.7 and 41.8, in a run with 3 deaths | 33.8 and 39.2, the same |
+| kbit/s up | 34.9 and 39.8 | 44.5 and 60.0; while it only talks, 37.0 and 41.7 |
+| silence when the bridge is killed, s | 2.1 to 3.9 | 1.9 to 3.1, in 6 deaths |
+
+With synthetic speech for the notes (`SPEECH=1`), Chromium's busiest 2 s had 36.1 kbit/s down and 38.0 up.
+
+It was 0.9 s behind. The offer came 5 to 8 s after the page, and the meeting 7 to 10 s after that. While both ends talked, a message came in 1.6 s and one of 900 letters left in 6 s. A hand took 0.4 s, and a slide 3 s, or 90 s until it was sharp.
+
+A single second can have 50 kbit/s, when the page dials another node, and speech is not repaired for 4 s then. Firefox sends its part of a handshake four times on so long a line, which no page can stop.
