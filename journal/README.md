@@ -150,6 +150,8 @@ All the other entries follow, by subject.
 - [cpu](cpu.md): what a node costs to run, and the tests on two cores.
 - [node-cost](node-cost.md): signatures in vector lanes, a build from a profile, and a guest's cost beside Janus.
 - [long-history-waits](long-history-waits.md): each command, timed after 30 calls of 5,000.
+- [interfaces](interfaces.md): all that users ask of a node, and the frames that it holds up; the attendance in slices.
+- [node-rules](node-rules.md): when a node sends what, and how long it waits, which the protocol's page leaves out.
 - [lab-cost](lab-cost.md): datagrams through shared memory, and how many real nodes fit on one machine.
 - [frame-rate](frame-rate.md): cameras step down, in rate and then in frames a second, while most viewers wait for a core and miss frames.
 - [late-nodes](late-nodes.md): when the processor runs short.
@@ -207,6 +209,7 @@ All the other entries follow, by subject.
 - [real-start](real-start.md): every run of the daily call's start on 600 real processes.
 - [guests-on-many-machines](guests-on-many-machines.md): 2,000 people, and 1,000 on thirty installs, on real processes.
 - [host-cost](host-cost.md): a wide host ran out of its one core; a record layer of our own, and two threads.
+- [host-loop](host-loop.md): what is left on a host's loop, a packet with one allocation, and why a third was not reached.
 - [failing-hosts](failing-hosts.md): where guests go when the busiest hosts die, and what a short host gives up.
 - [where-the-time-goes](where-the-time-goes.md): the daily call on 600 real processes, phase by phase, beside its limit.
 - [simulator](simulator.md): 600 peers on many threads, with the same result on any number.

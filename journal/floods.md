@@ -1,7 +1,7 @@
 # Floods, and members who do not exist
 
 **Decision:** whatever anybody else asks of a node is charged to a budget, by what it really made the node send. An unknown member is believed on credit, and only
-answers to knocks earn credit. [The protocol](../docs/protocol.md#made-up-members) has the rules and the figures.
+answers to knocks earn credit. [The protocol](node-rules.md#made-up-members) has the rules and the figures.
 
 ## The problem
 A review attacked real nodes and the simulator. Five replayed knocks blacked out a camera. One member froze a node by asking for introductions, silenced everybody with 128 made-up

@@ -2,7 +2,7 @@
 
 **Problem.** `chat` took 12 s for 58,000 messages in 0.2.0, and nothing else had been timed at that size.
 
-`bench/cost/commands.py` gives a lone node 30 made-up calls of 5,000 people and 58,000 messages, in its own version's format. These are medians of three runs in turn, with the worst, on a busy Xeon.
+`bench/cost/commands.py`, which [has since grown](interfaces.md), gives a lone node 30 made-up calls of 5,000 people and 58,000 messages, in its own version's format. These are medians of three runs in turn, with the worst, on a busy Xeon.
 
 | ms | 0.2.0 | before | with 5e9e7882 |
 | --- | --- | --- | --- |
