@@ -65,6 +65,8 @@ With the rest of that day's work, at c5b42f8d, seed 33 served 24% of pairs befor
 
 ## What stands in the way
 
+[The next attempt](host-loop.md) took up the second and third of these, and weighed the last.
+
 - **A host's room ignores its processor.** It should take only the guests that its core carries, and the simulator should charge it for their packets and handshakes.
 - **The profile that is left is flat,** and a tenth of it is the allocator's misses of the cache. Each packet is copied and allocated at least four times on its way out.
 - **About two of five packets at a host come from its guests,** and most of those only acknowledge.

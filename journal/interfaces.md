@@ -1,0 +1,62 @@
+# What users wait for, and what holds frames up
+
+**The problem.** `attendance` was [known to hold frames up](long-history-waits.md) for a tenth of a second. Nothing else had been timed beside a running call.
+
+`bench/cost/interfaces.py` starts two members who talk throughout, on one machine. It times each thing that a user asks, and notes the oldest frame of speech meanwhile. A frame is otherwise 1 to 5 ms old there, and they are 20 ms apart, so a hold-up can be that much longer than it shows.
+**Small** is one past call of 30, 40 messages and a file of 100 kB. **Large** is 45 calls of 3,500, 50,000 messages and 20 MB. Both nodes have a cap of 50 Mbit/s.
+
+## Before
+
+One run each, on four cores of a busy machine. The large history had not been saved by keepers, as after an upgrade.
+
+| ms | small: takes | large: takes | large: the oldest frame |
+| --- | --- | --- | --- |
+| start | 120 | 1,304 | |
+| joining, until speech is heard | 628 | 613 | |
+| `status`, `invite`, `meetings`, `hand`, `chair`, `chair check`, `chair report` | 11 to 15 | 10 to 41 | 14 |
+| `chair title`, `chair ask` | 52, 102 | 23, 33 | 6 |
+| an order by name | 100 | 150 | **123** |
+| `vote Yes` | 202 | **10,013** | 6 |
+| `chair close-vote` | 811 | **failed** | 5 |
+| `chair ballots` | 95 | **failed** | **116** |
+| `chat Hello` | 216 | 116 | 2 |
+| `chat` | 88 | **failed** | 13 |
+| `attendance` | 102 | **failed** | **120** |
+| `minutes` | 204 | 8,784 | **120** |
+| `file send` | 1,016 | 13,253 | 9 |
+| turning to another camera, until its key frame | 115 | 126 | 6 |
+| `record`, until its file grows; ending it | 1,112; 2,689 | 1,111; 2,699 | 20 |
+| `leave` | 241 | 823 | 4 |
+
+So there were two gaps. A real frame has about 30 ms to spare, so each of those hold-ups cost every viewer behind that node three frames or more. And whatever asks the keepers failed after 10 s.
+
+## The attendance, person by person
+
+All four hold-ups were one function, which made 157,000 rows at once. No rule of the attendance looks beyond one person. So seats are now indexed by their guest, and `meeting::AttendanceSheet` works one person out at a time.
+
+- `attendance` and `minutes` get 1,000 rows in each turn, which a heap then gives out by arrival. A person's rows are as of some moment between the request and the first answer.
+- An order by name needs only each person's last day. Ballots need only the voters.
+- A guest's last seat was found by a walk through every seat, as a caller came in. It is now a look-up.
+
+A thread would have needed a copy of the history, and the copy is the hold-up.
+
+## The keepers' first stock-taking
+
+After an upgrade the organiser's node lists all that it holds, 96 entries to a block, and answers no reader until it is done. Each block waits for the disk, and the meeting went on only at its next tick.
+A lone node made five blocks a second, and had not finished 176,000 entries after five minutes.
+
+We guessed that the idle loop overslept the write's turn, and woke it for that. The rate stayed the same. Going on as soon as a write has ended made it about 19 a second. Both changes are in the daemon, so the simulator's timing is as it was.
+
+## After
+
+Small, in two runs: `vote Yes` takes 36 ms, `chat Hello` 118, `chair close-vote` 583 and `leave` 149. The rest is as before, and no frame was over 9 ms old.
+The large table has not been taken again. A test holds that 25,000 rows take at least 20 turns.
+
+## What stands in the way
+
+- **Stock-taking still takes over a minute** for so large a history, once. Blocks would have to list more.
+- **A newcomer is sent history at 115 kB a second** while a call runs, so its `chat` says for minutes that it is partial. Why it was sent earlier calls at all was not traced.
+- **A vote in which thousands take part** still works out all the voters' rows in one turn. The benchmark has one voter.
+- **A file of 20 MB takes four times what the cap allows.** [Files leave room for the call](files.md) on purpose.
+- **Ending a recording takes 2.7 s** whatever its length, and many commands wait up to 100 ms for the meeting's next state.
+- **The telephone bridge was not timed here.** `bench/phone/crowd.py` gives its cost and the frames that it misses.
