@@ -162,6 +162,7 @@ All the other entries follow, by subject.
 - [page-tiles](page-tiles.md): forty tiles at thirty frames a second.
 - [page-fit](page-fit.md): where a browser's time goes, what a busy page sheds, and speaker view.
 - [sharp-speaker](sharp-speaker.md): 720 lines for whoever has the floor, VP9, and clips.
+- [state-folder](state-folder.md): every file that a node keeps, and what is lost without it.
 - [speech-thread](speech-thread.md): how speech reaches the loudspeaker without the page's thread.
 - [page-effects](page-effects.md): noise suppression and background blur, fetched from the meeting itself.
 - [many-microphones](many-microphones.md): sources flood their levels, and only the loudest send.

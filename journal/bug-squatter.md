@@ -77,3 +77,6 @@ So that would have passed `known.squatter-reload` and left the hole open. Naviga
 **Cost.** One more request for each load. Addresses, bookmarks, permissions and storage are as they were. That is why it was chosen over an origin for each run, which closes everything but makes every user allow the camera again each day.
 
 **Open.** Firefox 153 ignores that opener policy, and `same-origin` is no help against a page of the same origin: `known.squatter-popup-in-firefox`. It takes a squatter's tab that stays open, and a click for the popup. Windows is still not asked who is at the other end, so a program there can pass for the user's own. And the squatter's page has the origin's camera permission and storage while it runs.
+
+## How a tab finds the next run
+A tab that has lost its node asks for `/proof?CHALLENGE`, the one path with no token. It works out the next run's token only if the answer is a MAC by its key, over the challenge and the port that the node listened on before.

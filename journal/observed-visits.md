@@ -64,3 +64,8 @@ A relay needed no new word in its announcement to be seen at the door: it passes
 ## Left
 
 - A guest's ticket is still an entry of its own, which all members get.
+
+## What a row of the attendance says
+The column `end` says `left` if that time is exact: after a goodbye, or for a guest who closed the page or was removed. It says `last heard` if a member saw that node fall silent: after a crash that is up to half a minute late, and beyond a cut it may be much earlier. It says `roughly` if only a member with no link to it missed it, which can be later still. It says `or later` if nobody saw it go. The time is then the last that a disk shows, which is up to 15 s early, or by any amount if that folder is an old copy. Somebody who sleeps, or is shut out, for over 5 minutes gets a new row on coming back. So does somebody who was removed for over 5 s. `admitted` is `no` if an order kept that person out, and a member who had missed it served them. If a chair then lets them in, that row ends with `admitted`, and another has the rest. If some guests' visits are known never to have left their host, it prints what there is, names that host and exits 1, until the host has been back or a chair has removed it.
+
+You are at the door and in the attendance only from then, until *Leave* or the closing of your last tab. That begins when the program starts only with `--name` or `--no-page`, or when plain `tidemesh join` goes back under a name that `--name` gave, and you have not come through the lobby since. If you then open the page before you have written, voted, sent, watched or given an order by a command, or kept one running for 30 s, a visit that began in the last six hours is withdrawn, and you attend from *Join*.

@@ -87,9 +87,33 @@ The rows with only a thumbnail had a false notice on the page, since mended, whi
 The old page in Firefox, on two cores, showed 5 frames a second and played 91% of speech, in one run.
 Mouth to ear was not measured again. The margin can add up to 75 ms where packets keep coming late, and a page that sheds takes the usual audio buffer, which adds 27.
 
+## With VP9 and the speech's thread
+The benchmark changed in two ways. Its driver is no longer told of each message on a member's socket, which had cost about 0.08 core that no user pays.
+And the speaker now sends [720 lines of VP9](sharp-speaker.md), as a page would, and not 360 of VP8. That costs 0.11 to 0.18 core more, so **the earlier figures for speaker view were too kind.**
+
+One run each, of 10 to 14 s, on the same host with twice as much work as cores:
+
+| Chromium | guest | member | goal |
+| --- | --- | --- | --- |
+| one core, gallery: speech; tiles at 14 frames a second | 99.0%; 9 of 9 | 99.6%; 9 of 9 | 99%; 9 |
+| cores in speaker view, with a speaker of 360 lines | 0.76 | 0.71 | |
+| the same with 720 | **0.87** | **0.89** | 0.8 |
+| cores with forty tiles | 1.19 | 0.94 | 1.1 |
+| and once thumbnails went in one message with the news of the host | 1.06 | | 1.1 |
+
+| a guest in Firefox | |
+| --- | --- |
+| one core, gallery, in three runs | 98.8, 98.9 and 99.8% of speech; 5, 3 and 10 tiles, of which 0, 1 and 10 at 14 frames a second |
+| the old page, in turn with the last two | 99.6 and 98.9%; 10 tiles, all at 14 |
+| speaker view | 1.28 cores |
+| forty tiles on two cores, with shedding off (the old page) | 1.83 cores, 4 frames a second, 82% of speech |
+
+A member's speech in Firefox was not measured: the page's security policy keeps the benchmark's meter out.
+Mouth to ear, with each browser on two cores (`bench/delay.ts 30 2`), was 124 ms in the median and 164 at the 95th percentile.
+
 ## In the way
 - **A node cannot be asked for fewer layers,** so frames beyond 15 a second are fetched and then left out.
-- **A member always encodes its full video,** for 0.12 core. Only a guest is told that nobody watches it. That is all that a member's speaker view lacks on a busy host.
+- **A member always encodes its full video,** for 0.12 core. Only a guest is told that nobody watches it. That is more than its speaker view misses the goal by.
 - We had guessed that hashing and decrypting in the decoder's WebAssembly would save a guest 0.1 core. A profile gives them 0.02. The signatures take 0.08, and posting frames to the page 0.04.
 - Firefox has no track generator, so it converts each picture on the way to a canvas. It cannot show forty tiles on two cores, and sheds.
 - Page tests choose the gallery and turn shedding off, since a busy test machine is a busy computer. `stage.test.ts` plays the defaults, and hides the real lag from the page.

@@ -67,3 +67,9 @@ Being made a chair, or a press that was not done, are not states, so `news.ts` s
 A refusal at the door is a removal in the log, so the tab remembers how far in it had been. A tab that does not know says both.
 
 **Tests.** `page.truthful`, `page.devices`, `page.keyboard`, `page.phone`, `page.words`.
+
+## When a page turns its devices off
+| what | what the page does |
+| --- | --- |
+| The page is out of the meeting for over a minute, the computer sleeps that long, or the browser keeps the page for its Back button | Turns your camera, microphone and screen off, and says so. Losing all the other people counts as being out, even if a node that only relays is left. Guests are people, and so is a node that sends a camera or a microphone. A host may wait alone for the first to come. |
+| Half of the meeting or more, or of its people, have been lost at once for over a minute, and the first of them is back | The same: you were on the smaller side of a cut. The page cannot tell just when they were lost, so 35 s can be enough. On the larger side the meeting has gone on, and devices stay on. |

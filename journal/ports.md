@@ -113,3 +113,22 @@ served 14 of 32 pairs with compilers on its cores, and passed every step without
 At 39f86714, all 1,578 tests passed under Wine, and both packaged programs held their meetings. One test of 1,577 failed on arm64: its matcher took a struct for an empty optional, though the values were right. It passes with `Optional` around the same values. The whole was not run again.
 
 At 2d547eff the Windows program passed every step of its meeting under Wine, and served 32 of 32 pairs. Of the C++ tests, the 2,019 that are no simulated calls passed, but for one that passed and was then timed out, since Wine's restarted services held its output open. At 1786633e the program was built again, and not run. Nothing was run on arm64.
+
+## What the checks run, and what differs
+1. It runs the C++ tests of every folder in `src/`, except those that start other programs or use Linux's own calls: the daemon's, the recorder's, the telephone's, `client_test`, `layers_test` and `publisher_test`.
+2. It puts the packaged program in a meeting of Linux nodes that loses 2% of datagrams ([web/test/ports.ts](../web/test/ports.ts)). The others have too little upload, so they are served only
+   if it relays. It is killed and started again, publishes and watches, serves its page to Chromium, takes in guests by UDP and TCP, and leaves.
+
+| job | Linux | Windows |
+| --- | --- | --- |
+| `clock` | `CLOCK_MONOTONIC_RAW` and the time asleep; for the API, `CLOCK_BOOTTIME` | the performance counter |
+| `udp_socket` | 32 datagrams in each call, stamped by the kernel | one in each call, stamped by a thread that only reads |
+| `send_thread` | sends guests' datagrams from a second core | none |
+| `overflow` | A user's buffers are capped by `net.core.rmem_max`. The log says when one overflows, and what to raise it to. | no cap, and no count |
+| `metronome` | `timerfd` | a waitable timer of high resolution |
+| `listeners`, `sockets` | the local API is a Unix socket | it is a loopback port [with a password](../docs/api.md) |
+| `folder` | modes, `flock`, `fsync` | access lists, a lock file, `FlushFileBuffers` |
+| `network` | `getifaddrs`, `/proc/net` | the IP Helper tables |
+| `process`, `stop_requests`, `scheduling`, `heap` | signals, short time slices, huge pages | console events, thread priority, the browser |
+
+If the linker finds an `inline constexpr std::array` defined twice, write out its element type and size.

@@ -26,3 +26,8 @@ watches its own node by id now gets what that node's other clients publish.
 
 Encoding runs on a second thread, since the client library drops what it reads late. When that thread falls behind it leaves out pictures, never sound.
 A limiter at 85% of full scale still clipped, at 112%, because AAC overshoots a sudden sound. It is now at 70%.
+
+## What the command tells of
+It is saved twice a second, so a crash or `kill -9` loses about the last second (and as much more as the deadline is over 150 ms),
+and the file plays as it is. A slow disk costs nothing else: what it is not ready for waits in memory, up to 256 MB. A screen that stops coming for 3 s shrinks to a tile among the cameras.
+A grid has at most 49 tiles, and speech that catches up in a burst after a stall is cut to stay in step; the command says who is affected. A camera or screen that the machine cannot decode in time stands still, and the rest goes on. The command then says whose it is. It also says so if six people sound at once among over 16 microphones, so that others may be held back; if its node hangs, is cut off or out of the meeting, or has lost touch with some members for 2 s or more, and whose speech or video fails to reach it, or whose camera has stood still for 3 s for want of a key frame, or is on but has sent no picture for 4 s (11 s for its first). An existing file is never replaced. If the computer sleeps for over a minute, that time is left out of the file, and the command says so. If the node stops, so does the recording; for a call that matters, let two people record.

@@ -33,3 +33,7 @@ Looking for known English words would miss whatever was forgotten. The test inst
 catalogue. Its first finding of clipped text was a wrong guess: a button's badge, which is meant to stick out.
 Its real findings were a person's details, cut short beside a chair's buttons, and three labels that spilled from the controls on a laptop.
 The details now wrap, and the controls have short Spanish labels of their own.
+
+## Rules of the catalogue
+`t("Chair#role")` gives a word a translation of its own. In a node's message, a hole called `{why}` or `{what}` is translated in turn, and any other is left as it is.
+Numbers and dates follow the browser's region.
