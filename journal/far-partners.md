@@ -48,6 +48,11 @@ So a far partner has a lane from the start, for speech too. Its camera waits for
 
 Less than the round trip does here, since frames reach these hosts with 100 ms in hand. Those of a wide meeting do not, so the page offers the round trip and 30 ms, rounded up.
 
+**What the others pay.** With no far partner, `quick/daily-call`, `quick/gallery-guests` and `quick/rate-swing` gave the same figures to the last digit before and after the extension, and before and after the chair's order.
+Then eight partners at about 230 ms joined `quick/daily-call`, each watching six cameras, and one with a camera and a voice. On that one seed every pair was served, as without them. Frames on time fell from 99.97% to 99.94%, the partners' own included, and the fibre lines' median delay rose from 57 to 60 ms. The call of 600 was not played with them.
+
+**In Chromium,** behind a real 230 ms and 2% loss, the offer, the label, both ways and a change of the deadline are `page.far_partners`. One of its first five runs never showed the expected label. We suspected that the offer had followed a round trip with a queue in it, and made it go by the least. It has passed since, but we did not prove that cause.
+
 The judge's promise of 98% now covers a far partner's pairs, by their label. It leaves out a member who is itself far from the founder: that one is near the partner by the map, but the frames go through the middle.
 
 ## A chair changes the deadline
@@ -61,4 +66,5 @@ We did not restart each node's parts under the new value: 600 would have dropped
 - A guest takes its host's word for the meeting's deadline, as it does for the time. Others take the host's word for the label.
 - [Flows](flows.md), which are off, keep the deadline with which their node started.
 - The lab has no event that changes the deadline, so that has not been played at full size.
+- In a small meeting, a guest at 230 ms whose line has been probed can play near cameras within 150 ms. The page still calls it too far, by its round trip.
 - A far partner who comes through a web door has no lane, and has not been tried.
