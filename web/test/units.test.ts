@@ -335,7 +335,7 @@ test("Health names the weakest thing that a deadline rests on, and the deadline 
     /computer that brings you the meeting/,
   );
   assert.equal(describeBasis([stream]), "");
-  assert.match(explainStream({ ...proven, deadlineNeededMs: 250 }, 150), /longer deadline, of about 250 ms/);
+  assert.match(explainStream({ ...proven, deadlineNeededMs: 250 }, 150), /longer deadline from a chair, of about 250 ms/);
 });
 
 test("a flood of chat does not grow the page without end, and the newest message is shown", () => {
