@@ -62,11 +62,12 @@ void LoadProbe::plan_next(Instant now, Direction direction, Peer peer, bool crow
   // With one phase sharp enough to tell and the others blurred, a stall has spoilt it, and the next may do.
   const auto& [before, loaded, after] = own.floors;
   const Duration telling = telling_rise(now, direction, peer, own.expected);
-  const bool is_spoilt = tolerance_for(std::min({before.gap(), loaded.gap(), after.gap()})) < telling &&
-                         tolerance_for((before.gap() + loaded.gap() + after.gap()) / 3) > telling;
+  const bool could_tell = tolerance_for(std::min({before.gap(), loaded.gap(), after.gap()})) < telling;
+  const bool is_spoilt =
+      could_tell && tolerance_for((before.gap() + loaded.gap() + after.gap()) / 3) > telling;
   // A peer that was busy with another's probe has cost nothing.
   if (!is_spoilt && (direction == Direction::out || own.origin)) {
-    const bool is_harmless = costs_frames(direction) && before.count > 0 && loaded.count > 0 &&
+    const bool is_harmless = could_tell && costs_frames(direction) && before.count > 0 && loaded.count > 0 &&
                              loaded.least - before.least < kHarmlessRise;
     own.pause = std::min(own.pause + own.pause / (crowded_out || is_harmless ? 3 : 1), kLongestPause);
     tally.tries += own.adds_up;
