@@ -29,6 +29,8 @@ We had blamed the wide datagrams, and no trace shows them. Three causes were old
 | `quick/cameras-together` | **Open.** A phone's misses are mostly in its first second, behind a full gateway, while its new link's clock takes off 10 ms. | 2 of 5, one by `settle_s` |
 | `ChaosSeed` 9 | **Open.** Behind a buffer of 10 ms and under 20 ms of jitter, twenty probes tell nothing. Then one that is good to a sixth reads a third of the line, at 14 s, and the camera stops. | not shaken |
 
+The weight at first counted for every path, and a phone in `quick/rate-swing` then missed 2.7% after a shortage. It now counts only for upstreams that are not near. Both hold on their own timings, and were not shaken again.
+
 The fourth and fifth are back since they hold on every timing tried. Their causes remain, so they may fail again.
 
 ## One whose workload changed

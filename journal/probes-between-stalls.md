@@ -45,6 +45,10 @@ The fourth cause needs real processes. These are 28 on three cores of a busy mac
 Downlinks wait for the same reason: the peer that sends the load is busy. On idle lines of that machine, with or without other programs that took its cores in slices, old and new were alike, at 5 to 7 s.
 **Room has a cost** while it is kept. In `limits/daily-copy`, seed 9301, 99.95% of frames were on time from 12 to 13 s, against 99.98%. A camera that never passes keeps it for good.
 
+**The scoreboard then found two costs,** and both changes were narrowed. The figures above and below are from before that.
+Room from the very start made `limits/cold-start` change 331 routes for 259, so it is now kept only after 3.5 s of doubt (280). And `nasty/three-people`, whose loads are too light to tell, sent 37% more control traffic.
+Only a probe that could tell is now repeated sooner, which leaves 10%.
+
 **On 600 real processes the gain is not shown.** One pair of runs, on seed 57, served 88.5% of pairs before and 80.9% after (97.7 and 95.9% of sound pairs), with other changes of that hour too. But three hosts were late for over 20 s of the first, and five of the second,
 and near pairs, which no doubt touches, lost as much as the others. Both began about 400 probes after the warm-up. The doubts themselves were not logged.
 

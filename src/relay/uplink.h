@@ -102,6 +102,7 @@ class Uplink {
   void send_in_fragments(Instant now, Parcel parcel);
   Rate within_limit(Rate capacity) const;
   void follow_line();
+  void keep_room_for_load_probe(Instant now);
   void measure_line(Instant now);
   bool has_leave_to_probe(Instant now);
   void report_to_site(Instant now);
@@ -151,6 +152,8 @@ class Uplink {
   uint16_t records_split_ = 0;
 
   LoadMeter load_;
+  Instant in_doubt_since_ = kNever;  // of a queue that is older than its links
+  Rate for_load_probe_;
 };
 
 }  // namespace tidemesh
