@@ -108,12 +108,38 @@ One run each, of 10 to 14 s, on the same host with twice as much work as cores:
 | speaker view | 1.28 cores |
 | forty tiles on two cores, with shedding off (the old page) | 1.83 cores, 4 frames a second, 82% of speech |
 
-A member's speech in Firefox was not measured: the page's security policy keeps the benchmark's meter out.
 Mouth to ear, with each browser on two cores (`bench/delay.ts 30 2`), was 124 ms in the median and 164 at the 95th percentile.
+
+## On a quiet machine
+A 32-core EPYC, with `b0bc1c82` and `740017de` in turn, three runs of 15 s each. The old one has the old benchmark: its speaker is cheaper, and its members pay for the driver. Speech can read a little over 100%, since the meter reports in steps of 85 ms.
+
+| Chromium | old | new | goal |
+| --- | --- | --- | --- |
+| guest on one core: speech, % | 100, 99.5, 99.8 | 99.4, 100.3, 99.9 | 99 |
+| its tiles, all at 14 frames a second | 9, 9, 9 | 9, 9, 9 | 9 |
+| member on one core: speech | 98.7, 99.5, 100.1 | 99.8, 99.5, 100.1 | 99 |
+| its tiles at 14 | 9, 17 of 18, 9 | 18, 18, 18 | 9 |
+| guest in speaker view, cores | 0.83, 0.86, 0.80 | 0.75, 0.73, **0.83** | 0.8 |
+| member | 0.85, 0.88, 0.82 | 0.73, 0.71, 0.73 | 0.8 |
+| guest with forty tiles, cores | 1.23, 1.19, 1.15 | **1.11**, 1.07, **1.13** | 1.1 |
+| member | 1.18, 1.07, 1.12 | 1.04, 0.94, 0.98 | 1.1 |
+| mouth to ear on two cores, median ms | 126, 120, 123 | 132, 113, **160** | 140 |
+
+In the run of 160 ms the page had taken the usual output buffer, of 30 ms where the others had 8. It does that for good after one dry spell. We do not know what caused that one.
+
+| Firefox | old | new |
+| --- | --- | --- |
+| guest on one core: speech | 99.9, 100.4, 99.3 | 99.9, 99.7, 99.3, with ten tiles at 14 |
+| guest with forty tiles and no shedding: cores | 1.71, 1.71, 1.68 | 1.81, 1.66, 1.77 |
+| its speech | 91.7, 94.7, 94.4 | 100.5, 99.8, 100.4 |
+| its median tile, frames a second | 10.9, 9.7, 10.9 | 11.2, 14.6, 11.3 |
+| member in speaker view, cores | 0.99, 0.95, 0.93 | 1.11, 1.14, 1.18 |
+
+A member's speech in Firefox read 0%, old and new: its page's security policy keeps the meter's script out. At the sound server, such a page sounded for all of 8 s.
 
 ## In the way
 - **A node cannot be asked for fewer layers,** so frames beyond 15 a second are fetched and then left out.
-- **A member always encodes its full video,** for 0.12 core. Only a guest is told that nobody watches it. That is more than its speaker view misses the goal by.
+- **A member always encodes its full video,** for 0.12 core. Only a guest is told that nobody watches it.
 - We had guessed that hashing and decrypting in the decoder's WebAssembly would save a guest 0.1 core. A profile gives them 0.02. The signatures take 0.08, and posting frames to the page 0.04.
 - Firefox has no track generator, so it converts each picture on the way to a canvas. It cannot show forty tiles on two cores, and sheds.
 - Page tests choose the gallery and turn shedding off, since a busy test machine is a busy computer. `stage.test.ts` plays the defaults, and hides the real lag from the page.

@@ -28,7 +28,8 @@ The page's thread is kept busy for 3 s while a note sounds. `page.stage` asks fo
 | heard of those 3 s, on two cores | 0.10 s | 3.0 s |
 | the same on one core, which the busy thread takes | 0.19 s | 0.77 s |
 
-It costs a member 0.03 core. [page-fit](page-fit.md#where-it-stands) has the other figures.
+With forty tiles on two cores, which is more than Firefox can draw, it played 92 to 95% of speech before, and all of it after.
+It costs a member 0.03 core. [page-fit](page-fit.md#on-a-quiet-machine) has the other figures.
 
 A wrong lead: twice, a guest in Firefox on one core fell to three or five tiles, where the old page had ten, and we blamed the new thread. Taken in turn at a lower load, both had ten, on 0.74 and 0.76 core.
 Firefox has so little to spare there that a busy neighbour on the same physical core tips it over.

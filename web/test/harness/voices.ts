@@ -68,7 +68,13 @@ export function installNoteMeter(): void {
   setInterval(async () => {
     if (window.ear === metered) return;
     const ear = (metered = window.ear!);
-    await ear.context.audioWorklet.addModule(`data:text/javascript,${encodeURIComponent(meter)}`);
+    try {
+      await ear.context.audioWorklet.addModule(`data:text/javascript,${encodeURIComponent(meter)}`);
+    } catch {
+      // A member's page forbids it, and in Firefox no driver can lift that. Silence would be a false reading.
+      if (ear === window.ear) window.noteHeardMs = NaN;
+      return;
+    }
     const node = new AudioWorkletNode(ear.context, "meter", { numberOfOutputs: 0 });
     node.port.onmessage = ({ data }) => (window.noteHeardMs += data);
     ear.connect(node);
