@@ -70,6 +70,8 @@ The far introducer gained nothing by itself: once links opened, narrow hosts kep
 - **Keeping relays' bursts for large pictures:** 63% against 61, and fewer large tiles.
 - **Shrinking for a fixed 8 s.** The pictures came back together, and the queue with them.
 - **Timing a turn by the wall clock.** On a busy machine its waits pass for work. The thread's own time is read now.
+- **Learning how late copies are from every relay.** Where relays have 1.5 Mbit/s, that hid their queues, and its spares lengthened them: 19 seeds of 40 overran a line, where none had, and the worst played under 92%. The test's own timing passed at first.
+  Relays whose share has been cut now teach nothing, and are cut again sooner. One seed of 80 overruns, by 0.9%, and all play 99.2% or more. The figures above are from before this.
 - **We guessed that hosts took their own queue for their guests' downlinks.** In the simulator no downlink was ever limited. Real processes were not traced.
 
 ## What stands in the way

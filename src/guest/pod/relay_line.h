@@ -16,6 +16,8 @@ class RelayLine {
   bool is_offered() const { return offer_ > Rate{}; }
   // The most that it is given in any second.
   Rate allowed() const { return offer_ * share_; }
+  // It has been found to carry less than that offer.
+  bool is_thin() const { return share_ < 1; }
   // At which a burst leaves it.
   Rate speed() const { return allowed() * kSpeedOverAllowed; }
   // The share of its latest copies that did not come in time.
@@ -25,7 +27,8 @@ class RelayLine {
   // Call it several times a second, with the least queue that its round trips have met since the last call.
   void note_queue(Instant now, Duration queue) {
     const Duration passed = now - std::max(std::exchange(noted_at_, now), now - kMissesFadeIn);
-    if (queue > kStandingQueue && missed_ > kTooMany && now > cut_at_ + kCutShowsIn) {
+    if (queue > kStandingQueue && missed_ > (is_thin() ? kTooManyIfThin : kTooMany) &&
+        now > cut_at_ + kCutShowsIn) {
       share_ = std::max(share_ * kCut, kLeastShare);
       cut_at_ = now;
     }
@@ -39,6 +42,8 @@ class RelayLine {
   static constexpr Duration kMissesFadeIn = 500ms;
   static constexpr Duration kStandingQueue = 12ms;
   static constexpr double kTooMany = 0.2;
+  // With no such difference, one run in twenty grew back until it overran a line.
+  static constexpr double kTooManyIfThin = 0.1;
   static constexpr Duration kCutShowsIn = 150ms;
   static constexpr double kCut = 0.5;
   static constexpr double kLeastShare = 0.02;

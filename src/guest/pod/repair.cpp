@@ -102,7 +102,9 @@ void Host::note_fate(Instant now, const Guest& guest, const Copy& copy, bool cam
   Guest& relay = found->second;
   if (now >= guest.silent_until) {
     relay.line.note_copy(came);
-    lateness_ = std::clamp(lateness_ + (came ? -kSoonerForACopy : kLaterForAMiss), Duration{}, kMostLateness);
+    // Waiting longer for a thin line would hide its queue, and call for spares that lengthen it.
+    const Duration step = came || relay.line.is_thin() ? -kSoonerForACopy : kLaterForAMiss;
+    lateness_ = std::clamp(lateness_ + step, Duration{}, kMostLateness);
   }
   Way& way = relay.ways[guest.place];
   // Those that were under way together count as one.
