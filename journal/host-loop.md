@@ -2,7 +2,7 @@
 
 **The problem.** [A wide host runs out of its one core](host-cost.md), and two more threads had shown no gain at full size. The goal was a third of the loop's time for each guest.
 
-**The answer. It is missed.** A guest costs the loop about 0.8 of what it did, on a busy machine. The profile that is left is flat, and the packets are nearly all needed.
+**The answer. It is missed.** On a busy machine the loop takes 0.91 of what it did by the medians of runs in turn, and 0.82 when set against the sending thread. It has not been timed on a quiet one, nor in `real-call`. The profile that is left is flat, and the packets are nearly all needed.
 
 ## Where it went
 
@@ -64,6 +64,13 @@ The machine was busy, and the same build took 0.30 to 0.47 of a core from one ru
 | with 96 MB of the heap on huge pages, not 8 | 0.33, 0.31 | 0.18, 0.15 | 1.8, 2.0 |
 
 The second and third runs of the old code also counted its packets, which flatters the gain a little. The last two changes do not show through the noise, nor do the huge pages, which were not kept.
+
+These are three runs each in turn of `host.py`, with the whole call on four cores of a machine whose load was over 45. Both builds played only 84 to 93% of frames there.
+
+| | the loop, cores | the other threads | their ratio |
+| --- | --- | --- | --- |
+| before | 0.414, 0.359, 0.368 | 0.125, 0.115, 0.114 | 3.3, 3.1, 3.2 |
+| all six | 0.353, 0.334, 0.308 | 0.133, 0.140, 0.113 | 2.7, 2.4, 2.7 |
 
 ## What we guessed wrong
 

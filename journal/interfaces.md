@@ -50,12 +50,36 @@ We guessed that the idle loop overslept the write's turn, and woke it for that. 
 ## After
 
 Small, in two runs: `vote Yes` takes 36 ms, `chat Hello` 118, `chair close-vote` 583 and `leave` 149. The rest is as before, and no frame was over 9 ms old.
-The large table has not been taken again. A test holds that 25,000 rows take at least 20 turns.
+
+Large, in two runs on a machine with a load of over 60. These began once the history was saved, which took 82 s, so the times that had failed are not the slices' gain. The oldest frames are.
+
+| ms: median (worst) | takes | the oldest frame |
+| --- | --- | --- |
+| start | 1,434 (1,707) | |
+| joining, until speech is heard | 667 (755) | 7 (7) |
+| then `chat` at the newcomer, and `file get` by name | **failed** | 7 (8) |
+| `status`; `chair` | 47 (52); 51 (56) | 15 (24) |
+| `meetings` | 17 (19) | **46 (48)** |
+| an order by name | 57 (62) | 25 (28) |
+| `vote Yes` | **10,021 (10,022)** | 7 (9) |
+| `chair close-vote` | 540 (543) | 5 (6) |
+| `chair ballots` | 13 (14) | 5 (5) |
+| `chat` | 1,630 (1,658) | 14 (16) |
+| `attendance` | 359 (383) | 6 (7) |
+| `minutes` | 2,210 (2,252) | 11 (12) |
+| `file list`; `file send` | 1,463 (1,474); 12,379 (14,542) | 13 (14) |
+| turning to another camera | 110 (149) | 5 (8) |
+| `record`, until its file grows; ending it | 1,120 (1,125); 2,702 (2,703) | 25 (28) |
+| `leave`, which exits 1 since the newcomer lacks the history | 439 (446) | 9 (13) |
+
+No frame was missed. A test holds that 25,000 rows take at least 20 turns.
 
 ## What stands in the way
 
 - **Stock-taking still takes over a minute** for so large a history, once. Blocks would have to list more.
 - **A newcomer is sent history at 115 kB a second** while a call runs, so its `chat` says for minutes that it is partial. Why it was sent earlier calls at all was not traced.
+- **A ballot is answered only after 10 s** beside such a newcomer, though it succeeds. It probably waits for that node's copy. This was not traced, nor were the 46 ms beside `meetings`, which come about 4 s after the newcomer's `chat` gives up.
+- **An order by name still takes up to 25 ms of the loop** after so many calls.
 - **A vote in which thousands take part** still works out all the voters' rows in one turn. The benchmark has one voter.
 - **A file of 20 MB takes four times what the cap allows.** [Files leave room for the call](files.md) on purpose.
 - **Ending a recording takes 2.7 s** whatever its length, and many commands wait up to 100 ms for the meeting's next state.
