@@ -17,6 +17,9 @@ constexpr Duration kTimeInHost = 10ms;
 // For the hop between two guests, and for repair. A frame that has waited until it is hurried costs a pod
 // twice as much, which would lengthen the queue.
 constexpr Duration kTimeInPod = 60ms;
+// Of what the node can send. A frame without that time is missed three times as often in a pod as on a
+// guest's own line, so it goes through one only where the upload is needed.
+constexpr double kIdleBelow = 0.35;
 // All that goes to a closed tab would be repaired, and so cost the host several times what it did.
 constexpr Duration kSilentInPod = 200ms;
 // Of frames that left with less, for jitter and the browser's turn, nearly all were missed.
@@ -137,6 +140,7 @@ Rate Guests::pace_for_guests() const {
 // A guest is sent a frame whole or not at all.
 void Guests::dispatch(Instant now) {
   const Rate pace = pace_for_guests();
+  const bool is_idle = context_.uplink.upload() < capacity() * kIdleBelow;
   while (const std::optional<Dispatch::Job> job = dispatch_.poll(now, pace)) {
     auto& [stream, play_by, dated] = *job->frame;
     const std::vector<SharedBytes> records = dated.records();
@@ -151,7 +155,8 @@ void Guests::dispatch(Instant now) {
         continue;
       }
       context_.uplink.queued_for_guest(leave_by);
-      const auto pod = guest->is_in_pod ? pods_->pod_of(id) : std::nullopt;
+      const bool goes_direct = !guest->is_in_pod || (is_idle && leave_by < now + kTimeInPod);
+      const auto pod = goes_direct ? std::nullopt : pods_->pod_of(id);
       if (pod && (in_pod.empty() || pod == pods_->pod_of(in_pod.front()))) {
         guest->watched_bytes += records.size() * records.front()->size();
         in_pod.push_back(id);
