@@ -74,6 +74,13 @@ The far introducer gained nothing by itself: once links opened, narrow hosts kep
   Relays whose share has been cut now teach nothing, and are cut again sooner. One seed of 80 overruns, by 0.9%, and all play 99.2% or more. The figures above are from before this.
 - **We guessed that hosts took their own queue for their guests' downlinks.** In the simulator no downlink was ever limited. Real processes were not traced.
 
+## Two marginal tests
+- **`quick/far-guests`** failed on 3 timings of 12 before this work, and on 4 after it. With no pods it failed on none: a host at a fifth of its line sent frames through its pod that had no time for repair.
+  Below 35% of its line it now sends those itself, and 16 timings of 16 pass.
+- **`browser-small`** then took 1.5 s for one change. The new speaker's host had died at that moment, and its key frame was 90 ms old at the next, since its lane was not yet in use. Such a key frame is now asked for once more.
+
+Between those two changes, `real-small` served 98.8 / **91.2**, 99.2 / 99.5, 98.6 / **96.4** and 99.9 / 100% on the same four seeds. So its goal after the failure rests on luck: when seed 201 missed before, two cameras were 83 ms from their new host.
+
 ## What stands in the way
 - **Upload.** After the failure guests need about 2.0 Gbit/s and the overlay 0.45, of about 2.8 that is near enough to use. Hosts then send at 75 to 90% of their lines, and any key frame or change of speaker costs frames.
 - **Relays are nearly spent before the failure:** 1.8 Gbit/s of copies, of the 1.95 that they offer. A thumbnail's copy takes 2.6 times its bytes, with its header and its spare.

@@ -40,6 +40,8 @@ std::optional<PlainFrame> Intake::open(Instant now, const Seed& secret, const me
   incoming.numbers.insert(number);
   if (age > deadline || (incoming.begun.seen(number) && !head_start.confirm(published))) return std::nullopt;
   if (frame->info.key && key_frames.contains(track)) key_frames.at(track).key_frame_sent();
+  // One that is older reaches few of its viewers.
+  if (frame->info.key && track == Track::video && age < deadline / 2) key_frame_overdue_at = kNever;
   return frame;
 }
 

@@ -45,6 +45,7 @@ class Intake {
   Instant watched_at = kLongAgo;   // its video, or when that began
   bool is_thumbnail_only = false;
   std::map<Track, KeyFrameLimiter> key_frames;
+  Instant key_frame_overdue_at = kNever;  // one of its video that was asked for before its lane was in use
   stripe::Receiver symbols;
   UplinkControl uplink;
   HeadStart head_start;

@@ -105,6 +105,13 @@ void Guests::steer_camera(Instant now, GuestId id, Guest& guest) {
     if (!limiter.poll(now)) continue;
     keys.push_back({size});
     if (resumes) intake.is_thumbnail_only = false;
+    if (size == Track::video && intake.uplink.is_opening(now))
+      intake.key_frame_overdue_at = now + context_.deadline;
+  }
+  // A browser's window often holds that one back, and its viewers would wait a second for the next.
+  if (now >= intake.key_frame_overdue_at) {
+    intake.key_frame_overdue_at = kNever;
+    keys.push_back({Track::video});
   }
 
   const bool has_new_target = rate.poll_target().has_value();
