@@ -55,7 +55,7 @@ Changed timings also turned up an old fault, at seed 36200022 of `Drawn`: a node
 With the last change the oracle has played only 200 fresh seeds, between 40001 and 40220, and none failed: 99,680 confirmed writes and 2,961 closes. Of 280 from 30001, before that change, only 30161 failed.
 
 Later it played seeds 620001 to 621000, with tallies of speech and before ballots were pushed towards the leader: 528,522 confirmed writes, 2,651,539 whole answers, 284,985 others and 14,351 closes.
-One failed, 620335, by [a fault of the oracle](eased-tests.md#with-tallies-of-speech), and passes with that mended.
+One failed, 620335, by [a fault of the oracle](eased-tests.md#with-tallies-of-speech), and passes with that mended. At 13d42222, with that push, 150 more from 730001 on all held.
 
 Saving a message among 100 takes 0.33 s, against 0.25 s before the offer. Among 600 it has not been measured again. It took 0.35 s, a ballot 0.6 s and a whole answer 0.2 s, or 1.2 s if all asked at once.
 
@@ -70,7 +70,7 @@ What could still go:
 - The receipts for orders, about 500 with `OrderCustody`, if blocks listed all orders. A chair on the small side of a cut would then never hear that an order is safe.
 
 Neither is a guess that the keepers replace, and both together would not be enough.
-A second search found no function without a caller, and none of the 18 guesses. **So the goal is missed,** at about 25,350 lines. About 800 of those are working groups and private words, which 374181e1 did not have.
+A second search found no function without a caller, and none of the 18 guesses. **So the goal is missed,** at about 25,500 lines. About 800 of those are working groups and private words, which 374181e1 did not have.
 
 ## How long an answer waits for three copies
 
