@@ -87,8 +87,10 @@ bool LoadSender::poll_transmit(Instant now, Datagram& out) {
     Planned next = due_.front();
     due_.pop_front();
     if (next.load.phase == Load::padding) load_behind_[next.to] = now - next.at;
-    // A stall has parted it from its load, and a standing queue may have given way since.
-    if (next.load.phase == Load::loaded && now - next.at > load_behind_[next.to] + kMostSlip) continue;
+    // A stall has parted it from its load, and a standing queue may have given way since. On a thin uplink,
+    // though, timings fall that far behind in every probe.
+    const bool has_slipped = most_sent_ == kMostRate && now - next.at > load_behind_[next.to] + kMostSlip;
+    if (next.load.phase == Load::loaded && has_slipped) continue;
     next.load.sent_at = stamp_of(now);
     if (links_.seal_message(now, next.to, next.load, out)) return true;
   }
