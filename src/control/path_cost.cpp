@@ -42,8 +42,7 @@ Cost cost_of_delay(const PathTerms& path, Duration deadline) {
   const double round_trip = to_ms(path.round_trip) / to_ms(deadline);
   const double misses =
       kCostAtDeadline * std::exp((std::min(arrival, kLatestThatCounts) - 1) / kShareOfDeadlinePerE);
-  // In a shortage parity is priced out, and a viewer that cannot ask then misses every frame that has a loss.
-  const double no_repair = kCostWithoutRepair * std::sqrt(path.loss_weight) * without_repair(path, deadline);
+  const double no_repair = kCostWithoutRepair * without_repair(path, deadline);
   // A frame that meets a stall arrives about at its deadline.
   const double stalled = kCostAtDeadline * path.stalls;
   return arrival + misses + stalled + kWeightOfRoundTrip * round_trip + no_repair;

@@ -6,11 +6,10 @@
 namespace tidemesh {
 
 struct PathTerms {
-  Duration arrival{};      // the age of a typical frame when the last of the subscriber's viewers has it
-  Duration round_trip{};   // of a request for repair; zero if the path comes with parity instead
-  Cost price = 0;          // of the upload that it takes, for each of those viewers
-  double stalls = 0;       // the share of the time that it holds frames up
-  double loss_weight = 1;  // of the subscriber: see LossWeight
+  Duration arrival{};     // the age of a typical frame when the last of the subscriber's viewers has it
+  Duration round_trip{};  // of a request for repair; zero if the path comes with parity instead
+  Cost price = 0;         // of the upload that it takes, for each of those viewers
+  double stalls = 0;      // the share of the time that it holds frames up
 };
 
 // Its delay plus its price. Delay weighs steeply as frames near their deadline, so those with the least time

@@ -247,9 +247,7 @@ PathTerms PathChoice::path_of(const StreamRoute& stream, const Move& move) const
       .round_trip = move.trunk ? Duration{} : round_trip,
       .price = of_copy / std::max<double>(stream.dependents(), 1) +
                (move.trunk ? move.quote.trunk_price : move.quote.overhead) + (linked ? 0 : kCostOfNewLink),
-      .stalls = kStallsOfStraggler * straggles,
-      // Behind a slow last mile no near path has time for repair either, and to move among them costs frames.
-      .loss_weight = linked && context_.is_near(move.peer) ? 1 : stream.loss_weight};
+      .stalls = kStallsOfStraggler * straggles};
 }
 
 // The time that a viewer needs in hand is a reason to move only if one of the paths leaves it that time.

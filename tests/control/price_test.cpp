@@ -49,14 +49,6 @@ TEST(PathCost, AGatewayThatStallsIsLeftForASteadyOneNextDoor) {
   EXPECT_GT(chance_of_moving(stalling, next_door(0.5), kDeadline), 0.1);
 }
 
-TEST(PathCost, AViewerThatMissesFramesLeavesAPathWithNoRepairForADearerOne) {
-  PathTerms far{.arrival = 60ms, .round_trip = 100ms, .price = price_at(0.7)};
-  PathTerms near = at_home(0.9);
-  EXPECT_EQ(chance_of_moving(far, near, kDeadline), 0);
-  far.loss_weight = near.loss_weight = 50;
-  EXPECT_GT(chance_of_moving(far, near, kDeadline), 0.1);
-}
-
 TEST(PathCost, NoMoveIsWorthUndoing) {
   for (double here = 0.3; here < 1.5; here += 0.03) {
     for (double there = 0.3; there < 1.5; there += 0.03) {
