@@ -17,21 +17,22 @@ These then failed on their own timing. Each was played on others (`TIDEMESH_SHAK
 Each may now fail only as above, and never by a frame or a cap. Choosing a timing on which they pass would have hidden them.
 
 ## Traced
-We had blamed the wide datagrams, and no trace shows them. Three causes were old, and are mended.
+We had blamed the wide datagrams, and no trace shows them. Two causes were old, and are mended.
 
 | test | cause | timings that fail now |
 | --- | --- | --- |
 | the gateway's death | **Mended.** The viewers' subscriptions send the standby to the source before its own verdict on the gateway. It then asked for no earlier frames, and lost one or two that could still be played. | 0 of 6; the longest freeze is 276 to 324 ms |
 | the camera after a dip | **Mended.** A probe suspected a better line, and the next waited 3.5 s for room that only a lull can make. A round that waits now ends when a lull is due. | 0 of 6 |
-| `quick/long-loop` | **Mended in part.** In the shock, viewers flee to gateways 250 to 400 ms away. There they have no time to ask, and spares cost a thousand times their usual price, so they miss 4 to 10% of frames for 10 s. A path with no repair now costs more by the root of the viewer's loss weight. | 0 of 5, and 1 of 5 on a draft, at 97.97%. Without the weight, 1 of 3. |
+| `quick/long-loop` | Not mended. In the shock, viewers flee to gateways 250 to 400 ms away. There they have no time to ask, and spares cost a thousand times their usual price, so they miss 4 to 10% of frames for 10 s. | 1 of 3 on a draft; it holds on its own timing |
 | `nasty/lopsided` | Not mended. A camera's uplink shrinks to 2.7 Mbit/s, which its trunks fill at full rate. It then sends no spares, and 4% of frames are missed until a deputy has taken over. | 0 of 9 |
 | `nasty/mostly-walled` | Not mended. A target follows a noisy limit, and rests wherever that is when its time is up. It rested 8% above the mean, so the next dip was an overload. | 0 of 9 |
 | `quick/cameras-together` | **Open.** A phone's misses are mostly in its first second, behind a full gateway, while its new link's clock takes off 10 ms. | 2 of 5, one by `settle_s` |
 | `ChaosSeed` 9 | **Open.** Behind a buffer of 10 ms and under 20 ms of jitter, twenty probes tell nothing. Then one that is good to a sixth reads a third of the line, at 14 s, and the camera stops. | not shaken |
 
-The weight at first counted for every path, and a phone in `quick/rate-swing` then missed 2.7% after a shortage. It now counts only for upstreams that are not near. Both hold on their own timings, and were not shaken again.
+**A mend of `long-loop` was taken out again.** A path with no repair cost more by the root of the viewer's loss weight. `long-loop` then failed on 1 timing of 10, but a phone in `quick/rate-swing` missed 2.4 to 2.7% after a shortage,
+whether the weight counted for all paths or only for far ones. Without it, `overload/shock-75` plays 98.95% against its 99 on its own timing, and holds on four others. It held on all five before the probes were changed. That was not traced.
 
-The fourth and fifth are back since they hold on every timing tried. Their causes remain, so they may fail again.
+The third to fifth are back since they hold, the last two on nine timings with that weight and on their own without. Their causes remain, so they may fail again.
 
 ## One whose workload changed
 

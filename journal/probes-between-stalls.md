@@ -17,6 +17,7 @@ The probe looks for a rise of 1 ms. We logged every probe, and found four causes
 - **The gaps between a phase's five quickest timings** say how sharp its floor is. A stall only adds delay, so the phase under load is compared with the *lower* of the other two. For a queue that rises or falls steadily, that is stricter than their mean.
   Such floors count failures too. Otherwise a still queue would have all the chances of a lucky pass, and none of a failure.
 - **A timing that a stall has parted from its load is not sent.** A queue may have given way by then. That hole was there before.
+  At first that held for every sender. But on a thin uplink most timings are that late, so a phone's camera never passed, and `outages/thin-camera` failed on half of its timings. It now holds only for those that can send the full load.
 - **A probe with one sharp phase and others blurred** is repeated within 400 ms. After one that raised the delay by under 5 ms, the pause grows by a third, and does not double.
 - **A camera whose uplink is in doubt counts 5.7 Mbit/s more in its load.** It then relays less, and sends more through relays. Its rate is not touched.
 - **A gateway repeats its uplink's probe** while its nearest round trip moves by over 6 ms, since half of that is charged to its viewers.
