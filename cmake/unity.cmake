@@ -2,10 +2,16 @@
 # compiled several at a time, in units. See journal/build-time.md.
 option(TIDEMESH_UNITY "Compile several files of a module as one" ON)
 set(TIDEMESH_UNIT_BYTES 64000)  # of source; larger units save little more, and make one edit slower to build
+if(TIDEMESH_UNITY AND CMAKE_CXX_COMPILER_ID STREQUAL GNU)
+  add_compile_options(-fno-ipa-modref)  # across files, GCC 12.2's has kept every camera at its floor
+endif()
 
 # Sets `local` to the names that TEXT defines in anonymous namespaces, and `shared` to those that it declares in
-# others. It relies on clang-format's layout.
+# others. Sets `spaces` to the namespaces that it opens, with dots for colons. It relies on clang-format's layout.
 function(tidemesh_names text)
+  string(REGEX MATCHALL "\nnamespace [a-z_:0-9]+ {" spaces "${text}")
+  list(TRANSFORM spaces REPLACE "\nnamespace ([a-z_:0-9]+) {" "\\1")
+  list(TRANSFORM spaces REPLACE "::" ".")
   string(REGEX REPLACE "\\[\\[[a-z_]+\\]\\] " "" text "${text}")
   string(REGEX MATCHALL "\n(namespace {|}  // namespace\n|[a-zA-Z][^][(={;\n]*)" heads "${text}")
   set(kind shared)
@@ -21,7 +27,7 @@ function(tidemesh_names text)
       list(APPEND ${kind} ${CMAKE_MATCH_1})
     endif()
   endforeach()
-  return(PROPAGATE local shared)
+  return(PROPAGATE local shared spaces)
 endfunction()
 
 # Puts each of TARGET's FILES in the first unit that has room and none of its local names. A file is compiled
@@ -37,9 +43,11 @@ function(tidemesh_unity target)
     tidemesh_names("${text}")
     set(alone OFF)
     foreach(name IN LISTS local)
-      if(DEFINED in_header_${name})
-        set(alone ON)
-      endif()
+      foreach(space IN LISTS spaces_of_${name})  # it clashes in the same namespace, and hides an outer one's
+        if(NOT spaces OR "${spaces}" MATCHES "(^|;)${space}($|[.;])")
+          set(alone ON)
+        endif()
+      endforeach()
     endforeach()
     if(alone OR text MATCHES "(^|\n)(using namespace|#define|#include <(linux/|intel-|mimalloc))")
       continue()
@@ -64,6 +72,6 @@ foreach(header IN LISTS headers)
   file(READ ${header} text)
   tidemesh_names("${text}")
   foreach(name IN LISTS shared)
-    set(in_header_${name} ON)
+    list(APPEND spaces_of_${name} ${spaces})
   endforeach()
 endforeach()

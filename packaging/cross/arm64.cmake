@@ -2,7 +2,6 @@
 set(CMAKE_SYSTEM_NAME Linux)
 set(CMAKE_SYSTEM_PROCESSOR aarch64)
 set(CMAKE_CXX_COMPILER aarch64-linux-gnu-g++)
-set(CMAKE_CXX_FLAGS_INIT -fno-ipa-modref)  # see journal/build-time.md
 set(CMAKE_SYSROOT ${TIDEMESH_LIBRARIES})
 set(CMAKE_CROSSCOMPILING_EMULATOR qemu-aarch64 -L ${TIDEMESH_LIBRARIES})
 
