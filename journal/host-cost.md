@@ -71,3 +71,5 @@ With the rest of that day's work, at c5b42f8d, seed 33 served 24% of pairs befor
 - **The profile that is left is flat,** and a tenth of it is the allocator's misses of the cache. Each packet is copied and allocated at least four times on its way out.
 - **About two of five packets at a host come from its guests,** and most of those only acknowledge.
 - **All of a guest's transport could leave the node's thread,** which would halve it again. Files, chairs and field lines call its association directly, so that needs queues between them first.
+
+**The question for many machines:** what does a host spend among 1,000 people, before and after the failure, that one host with its own guests does not show?
