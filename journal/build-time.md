@@ -37,5 +37,20 @@ A rule that knew namespaces took the program from 179 compilations to 122. **It 
 No name had clashed. `control/target.cpp` had joined the unit of `camera_rate.cpp`, `recent_limits.cpp`, `fair_rate.cpp` and `slowdown.cpp`. Those five alone show the fault under GCC 12.2 at `-O2`, and `target.cpp` with any one of the others does not.
 `-fno-ipa-modref` ends it. `-fno-strict-aliasing`, `-fno-ipa-sra`, `-fno-ivopts` and `-fno-tree-vectorize` do not, and GCC warns of nothing. We found no undefined behaviour by reading, so we take it for the compiler's fault. It has not been reduced further.
 
-The build that users get inlines across all files, and the arm64 build has units that the usual tests do not play. So both now have that flag. What it costs them has not been measured.
-The wider rule can come back once every build has the flag, and the linters have been taught to pass over it.
+Every build with units now has that flag, and the wider rule is back. The linters use no units, so they never see the flag. What it costs the node has not been measured.
+
+| `./dev build` with no cache, on 32 quiet cores of an EPYC, in turn | 374181e1 | the wider rule, and no line tables in the instrumented program |
+| --- | --- | --- |
+| processor-minutes, three runs | 209, 190, 204 | 117, 112, 117 |
+| minutes | 8.7, 7.8, 8.7 | 7.5, 7.4, 7.5 |
+
+That is 0.57. The code has grown since the first table by more than the rule gains.
+
+## What could still be cut
+
+| | processor-minutes saved | what stands against it |
+| --- | --- | --- |
+| `./dev build` skips the plain `daemon`, which the optimised one replaces | about 10, by ninja's log | The lab and the demo name the program as a dependency. |
+| one precompiled header of the standard library in the two guided builds | about 4: 1.2 s on each of two files | |
+| A file of `src/` stays alone only for a name in a header that it can reach. Today those of `lab/` and `tests/` count too. | up to 12, since some 55 files are alone | Each change of the units empties every cache. |
+| no profile for the modules off a frame's path | about 15 | The linker may take a plain copy of a shared template, so the node must be timed again. |
