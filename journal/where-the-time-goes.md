@@ -149,3 +149,5 @@ Three pairs with 0b461da8 served no pair at all, since [the compiler had kept ev
 **The question for many machines:** one pair in twenty is unserved though both its ends are on hosts that keep time. Which frames does it miss, and why? One machine cannot hold 600 nodes, and its late nodes are all late together.
 
 [The answer](sound-pairs.md) is the doubt of clocks, shed tiles, and chains of gateways that outlast a stall.
+
+**The next question for many machines:** what do all changes since 374181e1 gain together, on hosts as they are found and on slowed ones? And does `real-call` hold now that a host's room follows its processor?
