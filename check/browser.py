@@ -35,7 +35,8 @@ const inWorker = () => {
 window.Worker = new Proxy(Worker, {construct(Thread, [address, options]) {
   if (!address.includes("AudioDecoder")) return new Thread(address, options);
   const worker = new Thread(address + encodeURIComponent(`;(${inWorker})()`), options);
-  worker.addEventListener("message", (event) => event.data === "decoded" && (decoded++, event.stopImmediatePropagation()));
+  worker.addEventListener("message", (event) =>
+    event.data === "decoded" && (decoded++, event.stopImmediatePropagation()));
   return worker;
 }});
 RTCPeerConnection.prototype.createDataChannel = function (...given) {

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <deque>
+
 #include "base/datagram.h"
 #include "webrtc/sctp.h"
 #include "webrtc/tcp_cost.h"

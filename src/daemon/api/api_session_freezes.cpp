@@ -2,6 +2,7 @@
 #include "daemon/api/hub.h"
 #include "media/opus.h"
 #include "overview/overseer.h"
+#include "session/local_guests.h"
 
 // What a page, or a feed, has missed or failed to send because it did not run.
 namespace tidemesh {
