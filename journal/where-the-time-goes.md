@@ -151,3 +151,32 @@ Three pairs with 0b461da8 served no pair at all, since [the compiler had kept ev
 [The answer](sound-pairs.md) is the doubt of clocks, shed tiles, and chains of gateways that outlast a stall.
 
 **The next question for many machines:** what do all changes since 374181e1 gain together, on hosts as they are found and on slowed ones? And does `real-call` hold now that a host's room follows its processor?
+
+This was the poorest lot of hosts so far: as they were found, two nodes in five were on one that lagged. Each row is a pair of runs on the same 48 hosts, as **374181e1 → 2ce7e83b,** plain builds under the new lab. No run played a wrong or late frame.
+
+| hosts, seed | nodes on hosts that lag, % | pairs served, % | sound pairs, % | frames played, %: sound pairs | speech, % | datagrams a node and second | cores a node | `rate_kbps` |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| as found, 61 | 52 → 41 | 1.0 → 15 | 4 → 40 | 88.7 → 96.2 | 76.2 → 88.0 | 3,810 → 3,260 | 0.159 → 0.147 | 72 → 292 |
+| as found, 62, the new one first | 42 → 38 | 2.6 → 26 | 6 → 48 | 85.7 → 96.8 | 86.6 → 96.6 | 3,820 → 3,240 | 0.159 → 0.148 | **307 → 182** |
+| two thirds slowed by 30% as well, 63 | 42 → 52 | 0.2 → 1.6 | 1 → 5 | 58.8 → 75.2 | 47.3 → 76.9 | 3,340 → 2,950 | 0.135 → 0.123 | 114 → 230 |
+
+In both new runs on hosts as found, a host or two fell silent for over a second, which the judge takes for a cut and excuses for a while. That flatters them a little.
+**The new node wins each pair, and is far from every goal on such hosts.** It also takes longer to show every picture: half of the nodes had them after 12.2 s on seed 62, against 5.4. That has not been traced; shed tiles would explain it.
+
+| seed 62 | the limit | 374181e1 | 2ce7e83b |
+| --- | --- | --- | --- |
+| a frame at a viewer, ms: typical / slowest 1% | 35 / 79 | 101 / missed | 93 / missed |
+| half of its viewers have played it, typical | | 98 | 90 |
+| 90% have, and the last | 85 | missed | missed |
+| phase 1: another region's first viewer has | | 56 | 52 |
+| phase 2, from then: half of that region; 90% | | 43; missed | 38; 87 |
+| a node computes, % of its time: typical; 90th percentile | | 10.6; 16.3 | 10.2; 15.6 |
+| is in the kernel | | 3.9; 8.0 | 3.6; 7.1 |
+| waits for a core | | 11.2; 21.2 | 10.1; 16.9 |
+| sleeps until its next turn, typical | | 73 | 77 |
+| who was last: on a host that lags, % of frames; of nodes | | 64; 42 | 85; 38 |
+
+**The hosts decide more than the code does.** On four other lots of the same day, b0bc1c82 served 50 and 89% of pairs, and with tracing or trial rules 41 to 95%. In the run with 50%, the hypervisor took up to 42% of a host's cores, and about 15% on average.
+So only runs in turn on one lot can be compared, and even then the hosts that lag change between the two. One such pair, b0bc1c82 against the mends of the load probe, gave **89 → 81%** of pairs and 97.7 → 95.9% of sound ones. On a good lot the code since b0bc1c82 has therefore shown no gain.
+
+`real-call` on the poor lot, seed 34, served 11% of pairs before its failure and 4% after, with 82 and 78% of speech. b0bc1c82 had served 19 and 3% on one other lot, and 3 and 2% on another. No gain shows there either.
