@@ -30,7 +30,7 @@ We had blamed the wide datagrams, and no trace shows them. Two causes were old, 
 | `ChaosSeed` 9 | **Open.** Behind a buffer of 10 ms and under 20 ms of jitter, twenty probes tell nothing. Then one that is good to a sixth reads a third of the line, at 14 s, and the camera stops. | not shaken |
 
 **A mend of `long-loop` was taken out again.** A path with no repair cost more by the root of the viewer's loss weight. `long-loop` then failed on 1 timing of 10, but a phone in `quick/rate-swing` missed 2.4 to 2.7% after a shortage,
-whether the weight counted for all paths or only for far ones. Without it, `overload/shock-75` plays 98.95% against its 99 on its own timing, and holds on four others. It held on all five before the probes were changed. That was not traced.
+whether the weight counted for all paths or only for far ones. Without it, `overload/shock-75` plays 98.95% against its 99 on its own timing, and holds on four others. It held on all five before the probes were changed: see [its trace](bug-phone-takes-a-far-gateway.md).
 
 The third to fifth are back since they hold, the last two on nine timings with that weight and on their own without. Their causes remain, so they may fail again.
 

@@ -205,6 +205,10 @@ while other builds ran too and the machine's host took up to a tenth of its time
 
 **Two of these are still eased.** [Their entry](bug-seven-unlucky-timings.md) names each, with its figures.
 
+## A shock at 75%
+
+**This one is eased, and has had no second reader.** `call.overload/shock-75` is now `known.shock-75`, which lets it play 98 to 99% from 27 to 29 s. [Its entry](bug-phone-takes-a-far-gateway.md) has the trace.
+
 ## A caller's ballot
 
 `Confirmed.SoIsTheBallotOfACaller` was eased for a while, to wait until the node no longer said that copies were few. It is restored: the node now waits for them, as `vote` does.
