@@ -180,3 +180,8 @@ In both new runs on hosts as found, a host or two fell silent for over a second,
 So only runs in turn on one lot can be compared, and even then the hosts that lag change between the two. One such pair, b0bc1c82 against the mends of the load probe, gave **89 → 81%** of pairs and 97.7 → 95.9% of sound ones. On a good lot the code since b0bc1c82 has therefore shown no gain.
 
 `real-call` on the poor lot, seed 34, served 11% of pairs before its failure and 4% after, with 82 and 78% of speech. b0bc1c82 had served 19 and 3% on one other lot, and 3 and 2% on another. No gain shows there either.
+
+## The brakes on spares, and the last figures
+
+**The questions for many machines:** did the changes since b0bc1c82 lose pairs, as one pair of runs suggested? Uplinks are only 55 to 60% full on real hosts, so do the brakes on spares, and the shedding of tiles,
+help there or harm, when all nodes go without them? And how do the finished programs, as users get them, run the daily call, `thousand`, `real-call` and `surge-call`?
