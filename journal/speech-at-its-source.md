@@ -44,6 +44,17 @@ A round is cheap enough to run all through a recording, so one mechanism gives t
   | is killed, with the flag | 41 | a report of 0 |
 
   Old commands still publish. Only a recording that outlasts such a feed now exits 3. We looked for a rule that needs no flag: to take the end of the packets for the end lets a hung program exit 0, and to look whether its port is still taken fails behind a forwarder and for a track that ends before its picture.
+
+  A second reader weighed the port again, since a node does take a client's closed socket for its end: `kill -9` of `publish` exits 0. It was left out. A killed ffmpeg frees its port too, so `MarksItIfThatCrashes…` would have to go. And it would not make the manual's line quiet: that has a picture, and one that stands still for 4 s exits 1, as it did at 374181e1.
+
+  | a feed of 3 s, on real processes, once each | `record` exits |
+  | --- | --- |
+  | sound with no goodbye, from ffmpeg or GStreamer, and `publish` runs on | 3 |
+  | ffmpeg's, and `publish` is stopped as it ends | 0 |
+  | sound with a goodbye, from ffmpeg or GStreamer's `rtpsession` | 0 |
+  | picture and sound with a goodbye, and `publish` runs on for 7 s | 1 |
+
+  So the manual says to stop `publish` with its feed. The mend would be to turn the camera off at a goodbye, which costs it its place in the line.
 - **A frozen page listens to what it missed.** Chromium kept 100 ms of a microphone's sound, so the page could only guess from the words on either side of a hole. It now keeps 10 s, and counts the speech in that. It still sends none that is over 100 ms old.
 - **A guest's tally is any message from its page,** since that tells of its own gaps as it wakes. So guests needed no new message.
 - **An engine's word is in the captions.** Each line says at which run an engine was listening, and a line with no text marks its start and its end. Wherever a run's last word is that it goes on, and that run is gone, every reader puts `[…]`. That needs no word from the dead node.
