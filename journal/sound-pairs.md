@@ -49,7 +49,38 @@ The change in a sound viewer's misses, in %, with a standard error of 2 to 3.
 | No longer wait after a false verdict | | | −1.6 | not kept |
 
 **The two that gain most take away brakes.** With half of the nodes on each rule, and half of the gateways on no surcharge, simulated `slow/busy` served 7 and 0.5% of pairs, where it serves about half.
-In `slow/stalls` the second gave slow viewers 19 points when drawn. Given to all, it took 2 to 3 from the sound, and the total stayed. It would be the next thing to play on real hosts, for all nodes, behind a test of whether upload is short.
+In `slow/stalls` the second gave slow viewers 19 points when drawn. Given to all, it took 2 to 3 from the sound, and the total stayed.
+
+## The brakes, taken off for all
+
+Uplinks are only 55 to 60% full on real hosts, so we guessed that the simulator overrates the brakes. [A patch](patches/no-brakes.patch) to f408de69 takes them off by the bits of `TRIAL`.
+Bit 1 lets every miss buy spares, whatever the node's stalls and strain. Bit 4 ends the surcharge, and the excuse of a shared queue. Bit 2 never sheds a tile. All were played in turn on the same 48 hosts, in a different order for each seed.
+
+| hosts, seed | program | nodes on hosts that lag, about % | pairs served, % | sound pairs, % | speech, % | upload per useful byte |
+| --- | --- | --- | --- | --- | --- | --- |
+| as found, 71 | b0bc1c82 | 14 | 76.6 | 95.5 | 99.58 | 1.39 |
+| | f408de69 | 11 | 78.3 | 92.6 | 99.63 | 1.38 |
+| | bit 1 | 16 | 78.5 | 92.0 | 99.63 | 1.40 |
+| | bits 1 and 4 | 12 | 81.9 | 95.7 | 99.69 | 1.45 |
+| | all three | 20 | 72.2 | 95.6 | 99.05 | 1.51 |
+| as found, 72 | b0bc1c82 | 3 | 97.8 | 99.7 | 99.95 | 1.30 |
+| | f408de69 | 7 | 91.5 | 96.4 | 99.93 | 1.31 |
+| | bit 1 | 1 | 97.8 | 99.7 | 99.92 | 1.31 |
+| | bits 1 and 4 | 7 | 95.3 | 98.6 | 99.80 | 1.36 |
+| as found, 73 | b0bc1c82 | 4 | 97.7 | 98.1 | 99.95 | 1.34 |
+| | f408de69 | 4 | 99.2 | 99.7 | 99.97 | 1.33 |
+| | bit 1 | 1 | 95.2 | 96.9 | 99.91 | 1.35 |
+| a third slowed by 30%, 74 | f408de69 | 24 | 47.7 | 67.0 | 98.44 | 1.48 |
+| | bits 1 and 4 | 15 | 49.2 | 62.5 | 97.68 | 1.57 |
+| the same, 75 | f408de69 | 23 | 61.2 | 75.8 | 99.11 | 1.44 |
+| | bits 1 and 4 | 17 | 53.9 | 66.5 | 98.65 | 1.55 |
+
+The share that lags is reckoned from the share of pairs that are sound. No run played a wrong or late frame.
+
+**The brakes stay.** Without them a quiet call may gain three points, on two runs, for 4 to 5% more upload. With a third of the hosts slowed, slow viewers played 79 and 82% of their frames in place of 88 and 91%, and half as much speech again was lost.
+So a rule that gains 7% for the viewer that draws it gains nothing when all have it. Never shedding a tile cost speech, in its one run.
+
+**b0bc1c82 and f408de69 cannot be told apart:** 90.7 and 89.7% of pairs on average, and each wins a seed or two. The earlier pair's 89 → 81% did not repeat, and no gain shows either.
 
 ## What was changed
 
