@@ -26,9 +26,13 @@ class HeldFrames {
     return std::move(frames_.extract(frames_.begin()).mapped());
   }
   Instant next_wake() const { return frames_.empty() ? kNever : frames_.begin()->first; }
-  bool has_speech() const {
-    return std::ranges::any_of(frames_, [](const auto& each) { return each.second.track == Track::speech; });
+  // The number of the next frame of speech to go.
+  std::optional<FrameNumber> first_speech() const {
+    const auto first =
+        std::ranges::find(frames_, Track::speech, [](const auto& each) { return each.second.track; });
+    return first == frames_.end() ? std::nullopt : std::optional{first->second.number};
   }
+  bool has_speech() const { return first_speech().has_value(); }
 
  private:
   std::multimap<Instant, Held> frames_;

@@ -12,7 +12,10 @@ bool Guests::add_tallies(Instant now, std::vector<SpeechTally>& tallies) const {
     if (!guest.is_here()) continue;
     has_any = true;
     const bool is_on = guest.hosting->microphone;
-    const uint64_t frames = is_on ? guest.intake.next_number(Track::speech) : guest.hosting->speech_frames;
+    // A recorder's node gives up, one deadline later, whatever is counted here. So held frames are not.
+    const std::optional<FrameNumber> held = guest.intake.held.first_speech();
+    const uint64_t sent = held ? *held : guest.intake.next_number(Track::speech);
+    const uint64_t frames = is_on ? sent : guest.hosting->speech_frames;
     if (!is_on && frames == 0) continue;
     tallies.push_back({.run = guest.run,
                        .frames = frames,

@@ -50,6 +50,14 @@ TEST_F(AFarPartner, IsHeardOnceItsFrameIsDueThoughItHasMutedItselfSince) {
   EXPECT_EQ(played[Track::speech], 1u);
 }
 
+TEST_F(AFarPartner, IsHeardInFullAtANodeThatRecords) {
+  unmute();
+  chair().keep_speech(now, true);
+  for (int frame = 0; frame < 200; ++frame, run_for(20ms)) say(300ms);
+  run_for(1s);
+  EXPECT_EQ(played[Track::speech], 200u);
+}
+
 TEST_F(AFarPartner, IsNotHeardIfAChairMutesItWhileItsFrameWaits) {
   unmute();
   say(300ms);
