@@ -8,7 +8,7 @@ change. [docs/promises.md](../docs/promises.md) says what it checks.
 A judge that scored frames as they were played would need almost no memory. But whether a frame is scored depends on what happens *next*: a
 crash within one deadline unscores it. And real processes on several hosts cannot share a live judge. So the lab only writes down what
 happened, in one log for each peer, and the judge is a pure function of that record. That also lets a test spoil a record by hand, and lets
-someone else's judge read [the same files](../docs/record.md).
+someone else's judge read [the same files](../lab/record/README.md).
 
 The price is 24 bytes for each played frame: about 1 GB for the daily call's 40 million. Sixteen bytes would do with 32-bit times and hashes, but
 would end a run at 71 minutes, and the memory was not needed.

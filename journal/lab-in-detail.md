@@ -314,7 +314,7 @@ In `forgers`, three members of `call-200` forge frames and one invents a crowd. 
 `daily-call-gentle` turns its cameras on one by one, and `daily-call-jolted` adds two failures to that. `field-line` has one viewer on a satellite line.
 `few-public` is the daily call with only 12 public members. In `full-lossy` and `full-slow-relay`, one thing changes in a meeting that has no room to spare.
 `scenarios/quick/` holds small copies of these, and `scenarios/nasty/` other maps and accidents. Each says at its top what it is for, and
-`./dev test` plays them. Those that do not pass yet are on [the scoreboard](../docs/scoreboard.md).
+`./dev test` plays them. Those that do not pass yet are on [the scoreboard](../tests/scoreboard/README.md).
 `scenarios/slow/` holds calls of over a hundred peers on hosts that stall or are short of capacity. They are measurements, and no test plays them. Those named `*-control` have no laggard.
 
 `scenarios/overload/` holds calls whose own remedies can keep them overloaded. In `start-*` all cameras come on at once, and in `shock-*` the shared hosts are slowed for 2 s. The number is the

@@ -9,7 +9,7 @@ and no mark noticed what that guard cost in moves, links or control bytes.
 
 ## The design
 
-[The manual](../docs/scoreboard.md) says how it works. These were the choices.
+[The manual](../tests/scoreboard/README.md) says how it works. These were the choices.
 
 **What stays in `./dev test`.** The marks did one thing that a table cannot: they failed a commit on a wrong or late frame in the harshest calls that we have.
 

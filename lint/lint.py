@@ -1,4 +1,4 @@
-"""Lints the files that version 0.2.0 did not have: see docs/lint.md. Run it from the project's root."""
+"""Lints the files that version 0.2.0 did not have: see lint/README.md. Run it from the project's root."""
 
 import argparse
 import os

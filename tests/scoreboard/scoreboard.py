@@ -1,5 +1,5 @@
 #!/usr/bin/env python3
-"""Plays the scenarios that do not hold yet, and compares their figures with a table: see docs/scoreboard.md.
+"""Plays the scenarios that do not hold yet, and compares their figures with a table: see tests/scoreboard/README.md.
 
 It exits 1 if a figure is worse by more than its spread, or if any run breaks promise 1 or 2 or crashes.
 """
