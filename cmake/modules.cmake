@@ -56,3 +56,11 @@ function(tidemesh_module name)
       DISCOVERY_MODE PRE_TEST DISCOVERY_TIMEOUT 60)
   endif()
 endfunction()
+
+# TARGET runs or loads these other targets. With add_dependencies, none of its sources would be compiled until
+# they had been linked.
+function(tidemesh_runs target)
+  foreach(other IN LISTS ARGN)
+    set_property(TARGET ${target} APPEND PROPERTY LINK_DEPENDS $<TARGET_FILE:${other}>)
+  endforeach()
+endfunction()
