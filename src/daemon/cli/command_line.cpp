@@ -271,6 +271,9 @@ class CommandLine {
   CLI::App app_{"Tidemesh carries a live meeting between its members' own machines, with no server.\n",
                 "tidemesh"};
   std::map<const CLI::App*, std::function<Result<>()>> actions_;
+  // --far lets a member be a far partner: with partners 230 and 300 ms away, a simulated call served all its
+  // pairs, and half without. Off, because that person is then later than the deadline, and only a guest. Use
+  // it where the page says that the others are too far away. See journal/far-partners.md.
   bool is_far_ = false;
   std::string guest_page_;
   std::string guest_file_ = "tidemesh-guest.html";

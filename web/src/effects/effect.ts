@@ -4,7 +4,10 @@ import { Signal } from "../signal";
 /** A switch for something whose program is fetched when it is first needed. */
 export class Effect<Program> {
   readonly changed = new Signal();
-  /** Off at first, since each takes a part of a core: journal/page-effects.md. */
+  /**
+   * One takes 58 dB off clatter, and the other hides the room (journal/page-effects.md). Off, because each
+   * takes up to a sixth of a core, and the first delays the voice by 32 ms. Use them in a noisy or private room.
+   */
   on: boolean;
   /** It is on, and could not be fetched or has stopped working. Turning it off and on tries again. */
   failed = false;

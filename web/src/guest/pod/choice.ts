@@ -20,7 +20,12 @@ export abstract class RelayingChoice {
   readonly isPhone = isPhone();
   /** The user is saving data, so nothing is passed on for now. */
   isThrifty = false;
-  /** An answer holds for one meeting, and for its later days. */
+  /**
+   * With pods, fourteen browsers at a host that could feed half of them played 70 to 96% of a camera, and 23%
+   * without (journal/pods-in-the-page.md). Off, because other guests learn this one's address, and it uploads
+   * for them. Turn it on where few have installed the program. An answer holds for one meeting, and for its
+   * later days.
+   */
   consents: boolean;
 
   constructor(private readonly meeting: string) {
