@@ -74,6 +74,35 @@ Large, in two runs on a machine with a load of over 60. These began once the his
 
 No frame was missed. A test holds that 25,000 rows take at least 20 turns.
 
+## The telephone bridge
+
+`bench/cost/telephone.py` has the bridge at the node with the history, and times one caller, as the other member or the caller's own ear sees it. A key counts from its first packet.
+**Small** has the small history and no other caller. **Large** has the large one and 63 more, of whom five begin to talk along with that caller.
+Three runs each, by UDP in G.711, with the nodes, the bridge and all telephones on two cores of a machine with a load of 70 to 120.
+
+| ms: median (worst) | small: takes | large: takes | large: the oldest frame |
+| --- | --- | --- | --- |
+| starting the bridge, until it has registered | 303 (309) | 311 (311) | 19 (48) |
+| `pin` | 12 (14) | 16 (18) | 6 (8) |
+| 63 key in their last digit at once, until all are listed | | 181 (187) | **18 missed** |
+| dialling, until answered | 4 (5) | 5 (13) | 13 (20) |
+| the last digit, until listed | 61 (64) | 57 (90) | 14 (58) |
+| a new voice at another node, from its `set_guest` until the caller hears it | 237 (240) | 408 (440) | **25 missed** |
+| a caller's first sound, until a member has it | 64 (75) | 73 (102) | **82 missed** |
+| `*9`, until the hand is up | 30 (31) | 46 (58) | 17 (50) |
+| `*7` and a digit, until counted | 81 (179) | 144 (221) | 24 (32) |
+| `*6`, until the microphone is off | 28 (38) | 50 (53) | 25 (44) |
+| `chair mute` of a caller | 62 (108) | 46 (65) | 17 (33) |
+| hanging up, until not listed | 5 (8) | 20 (27) | 17 (32) |
+| stopping the bridge | 10 (21) | 40 (74) | 37 (61) |
+
+Nothing takes half a second, so nothing was changed. The bridge plays the meeting 150 ms late on purpose. In the small runs no frame was over 14 ms old.
+
+The missed frames are sums over three runs and two listeners. We took them for a hold-up by the history, but the small history with 63 callers missed as many (7, 22 and 105), and with 12 callers none. Listing each gap showed two causes, both of [many microphones](many-microphones.md):
+
+- A voice that nobody was fetching loses up to its first five frames. That is the known cost.
+- **A member in mid-speech loses two or three frames when the 63 come on at once.** No level is stated until then, so `Speakers` ranks by who was last active, and a microphone that has just come on is ahead of one whose last frame is 20 ms old. Dating a new one back a little should mend that, and was not tried.
+
 ## What stands in the way
 
 - **Stock-taking still takes over a minute** for so large a history, once. Blocks would have to list more.
@@ -83,4 +112,3 @@ No frame was missed. A test holds that 25,000 rows take at least 20 turns.
 - **A vote in which thousands take part** still works out all the voters' rows in one turn. The benchmark has one voter.
 - **A file of 20 MB takes four times what the cap allows.** [Files leave room for the call](files.md) on purpose.
 - **Ending a recording takes 2.7 s** whatever its length, and many commands wait up to 100 ms for the meeting's next state.
-- **The telephone bridge was not timed here.** `bench/phone/crowd.py` gives its cost and the frames that it misses.
