@@ -140,7 +140,7 @@ A second reader, who wrote none of them, read every changed line of a test, scen
 
 ## With the keepers
 
-Their author changed these, and nobody else has read the changes.
+Their author changed these. [The last reading](#a-reading-of-all-since-374181e1) covers them.
 
 | test | what changed | why |
 | --- | --- | --- |
@@ -207,7 +207,7 @@ while other builds ran too and the machine's host took up to a tenth of its time
 
 ## A shock at 75%
 
-**This one is eased, and has had no second reader.** `call.overload/shock-75` is now `known.shock-75`, which lets it play 98 to 99% from 27 to 29 s. [Its entry](bug-phone-takes-a-far-gateway.md) has the trace.
+**This one is eased.** `call.overload/shock-75` is now `known.shock-75`, which lets it play 98 to 99% from 27 to 29 s. [Its entry](bug-phone-takes-a-far-gateway.md) has the trace.
 
 ## A caller's ballot
 
@@ -242,7 +242,7 @@ Guests may take 78% of a host's uplink, from 70%. A busy standby no longer probe
 
 ## With tallies of speech
 
-Their author changed these. A second reader has read `slow_recorder_test` and the oracle, and none of the others. Those follow the new promise, but `KnowsThatAClipHasEndedBehindAForwarder` and `KnowsAllOnceItHasEnded…` look at no exit code, and `MarksItIfAProgramThatSendsOnlyItsSoundHangs…` takes any but 0. A client that sends no tally and freezes for a second is no longer found out.
+Their author changed these. A second reader read `slow_recorder_test` and the oracle. Those follow the new promise, but `KnowsThatAClipHasEndedBehindAForwarder` and `KnowsAllOnceItHasEnded…` look at no exit code, and `MarksItIfAProgramThatSendsOnlyItsSoundHangs…` takes any but 0. A client that sends no tally and freezes for a second is no longer found out.
 [The recording's promise](speech-at-its-source.md) no longer rests on the keepers.
 
 | test | what changed | why |
@@ -253,3 +253,25 @@ Their author changed these. A second reader has read `slow_recorder_test` and th
 | the oracle | Eased: when the organiser carries on, it also forgets ballots that were still pending on a question which that gives up. | At seed 620335 no disk had the question any more. It took the ballot for confirmed, which no command or page could have said. |
 | the five `known.` tests on speech | They are ordinary tests, and their ffmpeg says goodbye. | |
 | three of `LostTouch`, one of `Guests`, `PeopleOfAClientWhoSpeak`, one of `ATranscriber` | They ask for unknown spans, and not for a count of lost links. The first three are in `ARecordersNode`. | |
+
+## A reading of all since 374181e1
+
+Somebody who wrote none of it read every changed or deleted line of `tests`, `web/test`, `check` and the lab's judge, up to f408de69, and each later edit of a test that is new since. Of the deleted files it read only the tests' names. No scenario was edited. What is not named here or above is as strict as before, or stricter.
+
+| what | as strict? | what became of it |
+| --- | --- | --- |
+| `Records.TheLargestForwardFitsADatagram`, `OfMediaFit` | No. Nothing showed that a narrow symbol fits a narrow datagram. | Back as `OfNarrowSymbolsFitANarrowDatagram`, and holds. |
+| `saving_test`, `store_test`, `failing_disk_test`: the reason | No. Anything could follow it. | It must end by saying who must come or meet. Holds. |
+| the oracle forgot a pending ballot on a question that was given up | No. If the question came back, that ballot was never judged. | It is judged once its node has the question. Holds on seeds 620335 and 881000 to 881099. |
+| `IsNotWholeIfSomebodyCrashes…` took any failure | No. | It must name Bo's span as unknown. Exit 3 alone was tried, and failed in the third run: a stream that is also found unreachable gives 1. |
+| the three tests of clips that look at no exit code, or any but 0 | Yes. Their old forms looked at none, and two were known bugs. But a clip whose sound ends first is now unknown until ffmpeg ends, where it gave no warning. | Kept. [The feeds' manual](../docs/ffmpeg.md) says how to end one. |
+| three of `LostTouch`, and the tests of the deleted guesses | Yes. `ARecordersNode` plays the crash and the unmuting beyond a cut. | Kept. The changelog now says that `links_lost` counts less. |
+| `Audiences`: a frame may be of the listener's room of 40 ms ago | Nearly. The rig reads frames after the turn in which an order came. | Kept. The other edits of `rooms_test` ask for more. |
+| `Chaos.TheMarginIs…` has a longer last mile; `ANewUpstreamBehindAQueue` waits 2 s more | The first, yes: the short route now takes the proof, as promised. The second is eased, and `ALinkBehindAnUpload` times that wait. | Kept. |
+| `slowdown_test`, `cpu_limit_test`, `lanes_test` | Their mechanisms are gone. `LocalHealthTest` and `Overload.*` hold the return within 10 s. Nothing now bounds how often a camera tries again what was too much. | Kept. |
+| `SheddingThatDoesNotHelpIsGivenUp`, which is new | No. It went from 40 to 60 s, with longer waits. | Kept. |
+| two of `ALeaver` with a relay away; `out_of_reach` in `votes_test`; `closed_tab`, `guest`, `overview` | They expect success where they expected a warning, since a majority has saved it. | Kept. |
+| the page's harness chooses the gallery, and turns *Spare this computer* off | It keeps the old tests as they were. So only `page.stage` plays today's defaults. | Kept. |
+| `page.picture`, `odd_frames`, `guest_gallery`, `guest_unheard`, `guest_faults` | Yes. They follow the frames to their new threads, and to VP9. | Kept. |
+| `small-side`, `back-after-restart` in `check` | No. Neither can now find an attendance that lacks saved visits, since no interface says when a visit is saved. | Kept. `keepers-oracle` and `DrawnWeeks` judge visits. |
+| the judge | Yes, for every older scenario. Guests who relay now count as upload, so more pairs are eligible. Far partners and rooms have rules of their own, which excuse nothing without them. | Kept. |

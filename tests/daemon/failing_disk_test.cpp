@@ -120,7 +120,8 @@ class Drill {
     if (fault_.version.empty() && chat.exit_code == 0) return;
     EXPECT_FALSE(must_be_whole);
     EXPECT_EQ(chat.exit_code, 3);
-    EXPECT_THAT(chat.err, HasSubstr("may have more: no other member is here; "));
+    EXPECT_THAT(chat.err,
+                testing::ContainsRegex("may have more: no other member is here; [^;]* must (come|meet)\n$"));
   }
 
   Fault fault_;

@@ -576,7 +576,8 @@ class LongMeeting : public testing::Test {
     const Outcome chat = tell(node, "chat"), attendance = tell(node, "attendance");
     for (const Outcome& outcome : {chat, attendance}) {
       EXPECT_EQ(outcome.exit_code, 3) << outcome.err;
-      EXPECT_THAT(outcome.err, testing::HasSubstr("may have more: no other member is here"));
+      EXPECT_THAT(outcome.err, testing::ContainsRegex(
+                                   "may have more: no other member is here; [^;]* must (come|meet)\n$"));
     }
     EXPECT_EQ(std::ranges::count(chat.out, '\n'), kEach);
     size_t place = 0;

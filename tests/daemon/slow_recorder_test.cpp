@@ -120,7 +120,8 @@ TEST_F(ARecorderAmongThree, IsNotWholeIfSomebodyCrashesWithAMicrophoneOn) {
   ASSERT_TRUE(eventually([&] { return !host.status().streams.empty(); }));
   bo.signal(SIGKILL);
   ASSERT_TRUE(comes_to_say("lost touch"));
-  EXPECT_NE(stop_recording(), 0) << recorder->err();
+  EXPECT_THAT(stop_recording(), testing::AnyOf(1, 3));  // 1 if its stream is also found unreachable
+  EXPECT_THAT(recorder->err(), testing::ContainsRegex("at 0:[0-9:-]+: some of what Bo sends .* is unknown"));
 }
 
 // Nobody can tell them from two who talk on beyond a cut.

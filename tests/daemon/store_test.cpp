@@ -202,7 +202,9 @@ TEST(AFolderWithVotesFilesAndCaptions, OpensWholeAlsoAfterGoingBackAndAfterACras
       for (const char* command : {"chat", "attendance", "vote", "transcript"}) {
         const Outcome outcome = run(fmt::format("tidemesh {} --state {}", command, node.state()));
         EXPECT_EQ(outcome.exit_code, 3) << version;
-        EXPECT_THAT(outcome.err, testing::HasSubstr("may have more: no other member is here")) << version;
+        EXPECT_THAT(outcome.err, testing::ContainsRegex(
+                                     "may have more: no other member is here; [^;]* must (come|meet)\n$"))
+            << version;
       }
       if (std::string{version}.ends_with("again")) {
         const Json closed_by_newer = Json::parse(lines_of(output_of("vote --json", node.state())).at(2));

@@ -35,10 +35,8 @@ class Oracle {
       return !seat->archive().has_body(write.id) ||
              (write.question != 0 && !poll_on(seat->log(), write.question));
     });
-    // Nobody can be told of a ballot whose question is given up.
-    std::erase_if(awaited_, [&](const Write& write) {
-      return write.question != 0 && !poll_on(seat->log(), write.question);
-    });
+    for (Write& write : awaited_)
+      write.is_given_up |= write.question != 0 && !poll_on(seat->log(), write.question);
   }
   void note_ballot(const Seat& seat, EntryId question, EntryId batch) {
     const uint64_t revision = seat->history().ballots().papers_of(question, seat.id()).front().revision;
@@ -104,6 +102,7 @@ class Oracle {
     PeerId voter{};
     uint64_t revision = 0;
     Instant confirmed_at = kNever;
+    bool is_given_up = false;  // its question, which another disk may yet bring back
   };
 
   void fail(const std::string& why) {
@@ -115,6 +114,7 @@ class Oracle {
     if (!seat.run || seat.is_paused || !holds(seat.run->meeting, write.id)) return false;
     if (write.matter == Matter::chat) return seat->state_of(write.id) >= ChatState::delivered;
     if (write.matter == Matter::attendance) return seat->history().holdings().is_saved(write.id);
+    if (write.is_given_up && !poll_on(seat->log(), write.question)) return false;
     // A command is answered by the first, and a page or a caller by the second.
     return seat->history().copies(write.id) ||
            std::ranges::any_of(seat->teller().shown_to(write.voter), [&](const Vote& vote) {

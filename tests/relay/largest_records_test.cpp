@@ -100,12 +100,13 @@ TEST(LargestRecords, OfRoutingFitAndCanBeRead) {
 }
 
 // The length of the longest record for a group of that size.
-size_t longest_symbol_record(size_t group_size, bool recoded_too) {
+size_t longest_symbol_record(size_t group_size, bool recoded_too, Cut cut = Cut::wide) {
   const Bytes seats(group_size);
   size_t longest = 0;
   for (uint32_t size = 1; size <= kMaxSealedFrameBytes; size += size < 20'000 ? 1 : 7) {
-    const Bytes payload(Layout{size, Cut::wide}.symbol_bytes);
-    const FrameHeader frame{stream_of(kRun, Track::thumbnail), UINT32_MAX, size};
+    FrameHeader frame{stream_of(kRun, Track::thumbnail), UINT32_MAX, size};
+    frame.cut = cut;
+    const Bytes payload(frame.layout().symbol_bytes);
     Bytes order, recoded;
     Writer to_relay{order}, to_viewer{recoded};
     // Only a symbol with a seed goes by way of a relay.
@@ -119,6 +120,10 @@ size_t longest_symbol_record(size_t group_size, bool recoded_too) {
 
 TEST(LargestRecords, OfUsualSymbolsFitAWideDatagram) {
   EXPECT_LE(longest_symbol_record(15, false), kWidePayloadBytes);
+}
+
+TEST(LargestRecords, OfNarrowSymbolsFitANarrowDatagram) {
+  EXPECT_LE(longest_symbol_record(kMaxGroupSize, true, Cut::narrow), kMaxPayloadBytes);
 }
 
 Bytes fullest_mix(size_t symbol_bytes) {
