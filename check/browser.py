@@ -8,6 +8,7 @@ import signal
 import socket
 import subprocess
 import time
+from collections.abc import Sequence
 from pathlib import Path
 from typing import Any, Self
 
@@ -85,12 +86,13 @@ def wire_browsers(r: Room) -> None:
 class Chromium:
     """One person's browser. Its profile remembers them from one start to the next."""
 
-    def __init__(self, r: Room, profile: str, flags: str = "") -> None:
+    def __init__(self, r: Room, profile: str, flags: str = "", wrap: Sequence[str] = ()) -> None:
         wire_browsers(r)
         self.unread, self.numbers = b"", itertools.count()
         self.pipe, theirs = socket.socketpair()
         self.pipe.settimeout(60)
-        command = f"exec chromium {FLAGS} {flags} --user-data-dir={profile}.profile about:blank 3<&0 4>&0"
+        command = (f"exec {' '.join(wrap)} chromium {FLAGS} {flags} --user-data-dir={profile}.profile "
+                   "about:blank 3<&0 4>&0")
         with theirs:
             self.process = subprocess.Popen(command, shell=True, stdin=theirs.fileno(), stderr=subprocess.DEVNULL,
                                             env=r.environment | {"TMPDIR": os.getcwd()}, start_new_session=True)

@@ -37,7 +37,7 @@ def minutes(r: Room) -> None:
             need(f"{part} {MARKUP}" in unescape(html), f"the minutes lack a {part}, or have changed it")
         need(not (shown := re.findall(r"secret [\w ]+", html)), f"the minutes show {shown}")
     with r.cut("b"):
-        given(a.says("beyond the cut"), "the majority saves nothing")
+        given(not a.run("chat", "--room", "main", "beyond the cut").returncode, "the majority saves nothing")
         need(b.run("minutes").returncode, "minutes that lack a saved message exit 0")
     need(soon(lambda: "beyond the cut" in b.run("minutes").stdout, 30), "the minutes lack a message after a cut")
 
