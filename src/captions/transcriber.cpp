@@ -8,7 +8,7 @@
 namespace tidemesh::captions {
 namespace {
 
-// Beyond the meeting's deadline: by then the speech for a moment has come.
+// Beyond the deadline: by then the speech for a moment has come.
 constexpr Duration kSpeechSlack = 100ms;
 // Its machine has slept, and hours of silence would take long to go through.
 constexpr Duration kLongestSilence = 10s;
@@ -45,13 +45,13 @@ void Transcriber::take_turn(Instant now, const std::optional<api::Notice>& notic
 }
 
 bool Transcriber::is_done() const {
-  return now_ - lag_ >= stopped_at_ && mixer_.taken() == mixer_.end() && cutter_.is_idle() &&
+  return now_ - lag() >= stopped_at_ && mixer_.taken() == mixer_.end() && cutter_.is_idle() &&
          engine_.is_idle() && gaps_.empty() && !doubt_ && unsent_.empty() && unanswered_.empty();
 }
 
 void Transcriber::handle(const api::Welcome& welcome) {
   self_ = welcome.id;
-  lag_ = welcome.deadline + kSpeechSlack;
+  deadline_ = welcome.deadline;
   // Watching its own node brings what this user says.
   out_.tell_node(Watch{{self_}});
 }
@@ -68,14 +68,16 @@ void Transcriber::handle(const api::Frame& frame) {
 }
 
 void Transcriber::handle(const Status& status) {
-  lag_ = std::max(lag_, status.deadline + kSpeechSlack);
+  deadline_ = std::max(deadline_, status.deadline);
   speech_.note_status(now_, status);
 }
 
 void Transcriber::handle(const api::MeetingState& notice) {
   const auto state = nlohmann::json::parse(notice.json);
-  for (const nlohmann::json& person : state["people"])
+  for (const nlohmann::json& person : state["people"]) {
     names_[PeerId::parse(person["id"].get<std::string>()).value_or(PeerId{})] = person["name"];
+    extension_ = std::max<Duration>(extension_, person.value("extension_ms", 0) * 1ms);
+  }
   const bool is_named = state.value("captioner", "") == self_.to_string();
   if (state["standing"] == "catching_up" || std::exchange(is_named_, is_named) == is_named) return;
   out_.report(is_named ? "Writing captions. Ctrl-C ends it."
@@ -102,11 +104,13 @@ void Transcriber::handle(const api::Refused& refused) {
   unanswered_.pop_front();
 }
 
+Duration Transcriber::lag() const { return deadline_ + extension_ + kSpeechSlack; }
+
 void Transcriber::cut_speech(Instant until) {
   const auto next = [this] { return start_ + mixer_.time_of(mixer_.taken()); };
-  while (next() + lag_ <= until) {
-    if (until > next() + lag_ + kLongestSilence && mixer_.taken() == mixer_.end() && cutter_.is_idle())
-      start_ += until - lag_ - next();
+  while (next() + lag() <= until) {
+    if (until > next() + lag() + kLongestSilence && mixer_.taken() == mixer_.end() && cutter_.is_idle())
+      start_ += until - lag() - next();
     const Instant at = next();
     for (Utterance& each : cutter_.add(at, mixer_.take(UtteranceCutter::kStepSamples)))
       engine_.add(std::move(each));

@@ -56,7 +56,8 @@ class Transcriber {
   void handle(const api::Done& done);
   void handle(const api::Refused& refused);
   void handle(const auto& /*notice*/) {}
-  bool is_listening() const { return is_named_ == true && now_ - lag_ < stopped_at_; }
+  Duration lag() const;
+  bool is_listening() const { return is_named_ == true && now_ - lag() < stopped_at_; }
   void cut_speech(Instant until);
   void follow_losses();
   void note_gap(const PeerId& speaker, Instant from, const std::string& why);
@@ -73,7 +74,8 @@ class Transcriber {
   Instant start_;  // of the mixer's time
   Instant heard_at_ = kLongAgo;
   Instant stopped_at_ = kNever;
-  Duration lag_{};
+  Duration deadline_{};   // the longest so far
+  Duration extension_{};  // the same, of any far partner
   PeerId self_;
   std::optional<bool> is_named_;
   std::map<PeerId, std::string> names_;

@@ -26,6 +26,7 @@ void Recording::set_scene(Scene scene, Instant from) {
   for (const Scene::Subject& subject : scene.subjects) {
     if (feeds_.size() < kMaxFeeds) feeds_.try_emplace(subject.id);
   }
+  extension_ = std::max(extension_, scene.extension);
   coming_.emplace_back(from, std::move(scene));
 }
 
@@ -80,7 +81,7 @@ void Recording::cut_gap_before(Instant next) {
 
 Result<> Recording::advance(Instant now) {
   cut_gap_before(now);
-  const Duration time = now - lag_ - start_;
+  const Duration time = now - lag() - start_;
   if (time < next_picture_) return {};
   const Duration gap = time - next_picture_;
   if (gap > kGapWorthTelling && !std::exchange(told_of_gap_, true))
@@ -134,7 +135,7 @@ void Recording::note_loss(const Lack& lack) {
 Result<> Recording::finish(Instant now) {
   Result<> done;
   // Speech that came in a batch reaches beyond the present.
-  for (Duration more{}; done && (more <= lag_ || sound_.taken() < sound_.end());
+  for (Duration more{}; done && (more <= lag() || sound_.taken() < sound_.end());
        more += Movie::kPictureInterval)
     done = advance(now + more);
   return done.and_then([&] { return file_.finish(); });

@@ -22,8 +22,8 @@ class Recording {
   Recording(Movie& file, Box size, Instant start, Duration patience = 1h)
       : file_(file), size_(size), start_(start), patience_(patience) {}
 
-  // A longer deadline than the usual adds to kLag, for good.
-  void allow_for(Duration deadline) { lag_ = std::max<Duration>(lag_, kLag + deadline - 150ms); }
+  // A longer deadline than the usual adds to kLag, for good. So does a far partner's extension in a scene.
+  void allow_for(Duration deadline) { deadline_ = std::max(deadline_, deadline); }
   // For what is captured from then on.
   void set_scene(Scene scene, Instant from = kLongAgo);
   void add(PlayFrame frame);
@@ -40,6 +40,9 @@ class Recording {
   std::vector<std::string> take_warnings() { return std::exchange(warnings_, {}); }
 
  private:
+  static constexpr Duration kUsualDeadline = 150ms;
+
+  Duration lag() const { return kLag + deadline_ - kUsualDeadline + extension_; }
   void cut_gap_before(Instant next);
   void follow_scenes(Instant to);
   void decode(Instant to);
@@ -51,7 +54,8 @@ class Recording {
   Box size_;
   Instant start_;
   Duration patience_;
-  Duration lag_ = kLag;
+  Duration deadline_ = kUsualDeadline;
+  Duration extension_{};
   Scene scene_;
   std::deque<std::pair<Instant, Scene>> coming_;  // those of the last kLag
   std::vector<Box> tiles_;                        // of its subjects

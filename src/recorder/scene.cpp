@@ -36,6 +36,7 @@ Scene read_scene(const nlohmann::json& meeting, bool grid, const PeerId& self) {
   for (const nlohmann::json& person : meeting.at("people")) {
     const PeerId id = PeerId::parse(person.value("id", "")).value_or(PeerId{});
     scene.names[id] = person.value("name", "");
+    scene.extension = std::max<Duration>(scene.extension, person.value("extension_ms", 0) * 1ms);
     const bool lit = person.at("id") == meeting.at("spotlight");
     if (!person.value("camera", false) || (id != self && sends_elsewhere(meeting, person))) continue;
     if (person.value("screen", false)) screens.insert(lit ? screens.begin() : screens.end(), {id, true});

@@ -25,6 +25,7 @@ struct Scene {
   std::vector<Subject> subjects;
   std::vector<PeerId> left_out;    // for want of tiles
   std::set<std::string> hidden{};  // the ids of those whose words a chair has struck
+  Duration extension{};            // the longest of any far partner
 };
 
 // From the local API's `meeting` notice: a shared screen, or else the spotlight, or else all cameras.

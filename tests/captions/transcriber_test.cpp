@@ -88,6 +88,23 @@ TEST_F(ATranscriber, LosesNothingToItsOwnPauseToANodeThatCatchesUpOrToCtrlC) {
   EXPECT_TRUE(transcriber.is_whole());
 }
 
+TEST_F(ATranscriber, LosesNothingOfAFarPartnerWhenTheDeadlineGrows) {
+  const nlohmann::json far{{"id", ada.to_string()}, {"name", "Ada"}, {"extension_ms", 800}};
+  const nlohmann::json state{{"people", nlohmann::json::array({far})},
+                             {"standing", "admitted"},
+                             {"captioner", PeerId{{9}}.to_string()}};
+  unread.emplace_back(api::MeetingState{state.dump()});
+  say_words(1, false);
+  const FrameInfo info{.codec = Codec::opus, .capture_lead = 840ms};
+  for (int frame = 0; frame < 250; ++frame, step()) {
+    if (frame == 50) status.deadline = 2s;
+    unread.emplace_back(
+        api::Frame{{ada, speech, 0, info, now, now + 1s, encoder.encode(tone.next(960))}, now});
+  }
+  EXPECT_THAT(finish(), testing::AllOf(testing::Not(testing::IsEmpty()), testing::Each("word")));
+  EXPECT_TRUE(transcriber.is_whole());
+}
+
 TEST_F(ATranscriber, MarksTheTimeInWhichItsNodeHung) {
   say_words(1);
   is_node_paused = true;

@@ -236,6 +236,20 @@ TEST_F(RecordingTest, ARecorderThatIsHeldUpLosesNoSoundAndKeepsItsTime) {
   EXPECT_NEAR(movie.grey_at(4100ms, 320, 180), 200, 4);
 }
 
+TEST_F(RecordingTest, HoldsAFarPartnersSpeechWholeAndWhereItWasCapturedThoughTheDeadlineGrows) {
+  const std::string far = fmt::format(R"({{"id":"{}","extension_ms":800}})", kAda.to_string());
+  recording.set_scene(
+      scene_of(R"({"standing":"admitted","spotlight":null,"people":[)" + far + "]}", true).value());
+  Tone tone{500, 0.3f};
+  for (run_for(2s); now < kStart + 6s; run_for(20ms)) {
+    if (now == kStart + 3s) recording.allow_for(2s);
+    send(kAda, Track::speech, {.codec = Codec::opus, .capture_lead = 840ms}, tone.next_packet());
+  }
+  EXPECT_THAT(recording.take_warnings(), testing::IsEmpty());
+  const Movie movie = finish();
+  for (Duration at = 1240ms; at < 5s; at += 100ms) EXPECT_NEAR(movie.level_at(at, 500), 0.3, 0.05);
+}
+
 TEST_F(RecordingTest, SpeechThatWasOnItsWayAtTheStartIsNoBurst) {
   Tone tone{500, 0.3f};
   now -= 120ms;
