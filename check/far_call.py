@@ -240,15 +240,15 @@ class Call:
             shares[pair] = max(shares[pair], count / of)
         return shares
 
-    def expect(self, what: str, *groups: Sequence[str], within: float = 20, unheard: Sequence[tuple[str, str]] = ()) -> None:
+    def expect(self, what: str, *groups: Sequence[str], within: float = 20, apart: Sequence[tuple[str, str]] = ()) -> None:
         """In some 4 s that begin within that time, all in each group hear and see each other, and nobody else.
 
-        `unheard` has sources and viewers between whom only pictures may pass.
+        `apart` has sources and viewers of one group between whom nothing may pass.
         """
         talks = lambda name: getattr(self.parties[name], "talks", True)
         wanted = {(source, viewer, track) for group in groups for source in group for viewer in group
                   for track in ("speech", "video") if source != viewer and talks(source)}
-        wanted -= {(*pair, "speech") for pair in unheard}
+        wanted -= {(*pair, track) for pair in apart for track in ("speech", "video")}
         began, named = time.time(), {name for group in groups for name in group}
         while True:
             waited, shares = time.time() - began, self.shares(4)

@@ -33,6 +33,7 @@ import probes_doors  # noqa: F401
 import probes_browsers  # noqa: F401
 import probes_rooms  # noqa: F401
 import probes_far  # noqa: F401
+import probes_feeds  # noqa: F401
 import probes_outputs  # noqa: F401
 import probes_speech  # noqa: F401
 from room import PROBES, PROGRAM, Broken, Room, isolate

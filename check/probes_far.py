@@ -121,7 +121,7 @@ def far_rooms(r: Room) -> None:
     faro.open("rooms")
     faro.use("#rooms-language", "", "0")
     faro.choose("#rooms-language", "Kreyòl")
-    call.expect("Lima interprets for Faro", ["a", "d", "Faro", "Lima"], unheard=[("Lima", "a"), ("Lima", "d")])
+    call.expect("Lima interprets for Faro", ["a", "d", "Faro", "Lima"], apart=[("Lima", "a"), ("Lima", "d")])
     need(d.run("whisper", "Faro", "hush one").returncode == 0, "a word to a far partner is not delivered")
     faro.open("words")
     faro.submit("#words-text", "hush two")
@@ -130,7 +130,9 @@ def far_rooms(r: Room) -> None:
               and sent and sent.at > interpreted and "speech" in sent.stream], "the floor hears a far interpreter")
     outsiders = "".join(readable(r[name]) for name in "abc")
     need(not re.search("hush|secret", outsiders) and not on_a_disk("hush ", *"abcd"), "a member reads what is not theirs")
-    need("secret" not in faro.run("document.body.textContent") and "hush" not in lima.run("document.body.textContent"),
+    texts = {page: page.run("document.body.textContent") for page in (faro, lima)}
+    given("hush one" in texts[faro], "the word is not shown")
+    need("secret of the room" not in texts[faro] and not re.search("hush (one|two)", texts[lima]),
          "a far partner reads what is not theirs")
     call.judge()
 
@@ -235,12 +237,14 @@ def far_recorded(r: Room) -> None:
         program.send_signal(signal.SIGINT)
     code, _ = recorder.wait(60), engine.wait(60)
     heard = sum(viewer.name == "d" and bool(sent) and "speech" in sent.stream for viewer, _, _, sent in call.pairs(began)) / 50
-    kept, (verdict, lines, _) = seconds_of_sound("call.mp4"), a.transcript()
+    said = sum(each.at > began and "speech" in each.stream for each in far.sent) / 50
+    kept, (verdict, lines, _) = seconds_of_sound("call.mp4", above=50), a.transcript()
     captioned = sum(int(line) for line in lines if line.isdigit()) / 32000
-    seen = f"of {heard} s, {kept} s are recorded with exit {code}, and {captioned:.1f} s captioned with exit {verdict}: {lines}"
+    seen = f"of {said} s, {heard} s are heard, {kept} s are recorded with exit {code}, and {captioned:.1f} s captioned with exit {verdict}: {lines}"
     print(f"  {seen}\n  {text_of('recorder.txt')}", flush=True)
-    given(heard > 20, "little was said")
-    need(min(kept, captioned) > heard - 0.5, seen)
+    given(said > 20, "little was said")
+    need(heard > 0.98 * said, seen)
+    need(min(kept, captioned) > heard - 0.5 and (code == verdict == 0 or heard < said), seen)
     call.judge()
 
 
