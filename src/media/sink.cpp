@@ -53,6 +53,10 @@ class RtpSink final : public Sink {
       origin_ = captured;
       outlets_.at(format.track).track.format = &format;
       if (format.codec == Codec::h264) outlets_.at(format.track).track.profile = h264_profile_of(frame);
+      // ffmpeg 5.1 marks no key frame of VP9 that comes by RTP, and copies nothing before the first.
+      if (format.codec == Codec::vp9)
+        fmt::print(stderr,
+                   "This camera is VP9. With -c copy, ffmpeg needs -copyinkf, or it keeps no picture.\n");
       if (const Result<Outcome> told = announce(); told != Outcome::taken) return told;
     }
     Outlet& outlet = outlets_.at(format.track);
