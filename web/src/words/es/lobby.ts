@@ -10,8 +10,8 @@ export const lobby = {
   "One continent (150 ms)": "Un continente (150 ms)",
   "Several continents (250 ms)": "Varios continentes (250 ms)",
   "The whole world (350 ms)": "Todo el mundo (350 ms)",
-  "Sound and pictures that take longer are dropped. This cannot be changed later.":
-    "El sonido y las imágenes que tardan más se descartan. Esto no se puede cambiar después.",
+  "Sound and pictures that take longer are dropped. A chair can change this later.":
+    "El sonido y las imágenes que tardan más se descartan. Un moderador puede cambiarlo después.",
   "Keep the Tidemesh window open during the call. Closing it leaves the meeting, and stops your computer from relaying for others.":
     "Mantenga abierta la ventana de Tidemesh durante la llamada. Si la cierra, saldrá de la reunión y su equipo dejará de retransmitir para los demás.",
   "A meeting with no title": "Una reunión sin título",
