@@ -173,6 +173,9 @@ class Tab:
         self.type(selector, text)
         self.call("Input.dispatchKeyEvent", type="keyDown", key="Enter", text="\r", windowsVirtualKeyCode=13)
 
+    def choose(self, selector: str, value: object) -> None:
+        self.use(selector, "", f"it.value = '{value}', it.dispatchEvent(new Event('change', {{bubbles: true}}))")
+
     def text(self, selector: str) -> str:
         return self.run(f"document.querySelector({selector!r}).innerText") or ""
 

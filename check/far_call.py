@@ -101,12 +101,12 @@ class Party:
 
 
 class Member(Listener, Party):
-    """A client that watches all, and while it `talks` sends speech and ten pictures a second."""
+    """A client that watches all, and while it `talks` sends speech and ten key frames a second."""
 
     def __init__(self, r: Room, node: str, talks: bool = True) -> None:
         self.begin_record(node)
-        self.talks, self.ticks, self.overdue = talks, 0, 0
-        sh(f"ffmpeg -v error -y -f lavfi -i testsrc2=160x90:r=10:d=1 -c:v libvpx -b:v 80k -lag-in-frames 0 {node}.ivf")
+        self.talks, self.ticks = talks, 0
+        sh(f"ffmpeg -v error -y -f lavfi -i testsrc2=96x54:r=10:d=1 -c:v libvpx -g 1 -qmin 60 -qmax 63 {node}.ivf")
         self.pictures = list(ivf_frames(f"{node}.ivf"))
         super().__init__(r, node)
 
@@ -126,14 +126,13 @@ class Member(Listener, Party):
         if not self.talks or self.room < 0:
             return
         link.send(wire.SET_LEVEL, b"\x14")
-        self.publish(wire.SPEECH, True, OPUS, frame)
+        self.publish(wire.SPEECH, OPUS, frame)
         if self.ticks % 5 == 0:
-            place = self.ticks // 5 % len(self.pictures)
-            self.publish(wire.VIDEO, place == 0, VP8, self.pictures[place])
+            self.publish(wire.VIDEO, VP8, self.pictures[self.ticks // 5 % len(self.pictures)])
 
-    def publish(self, track: int, is_key: bool, codec: int, data: bytes) -> None:
+    def publish(self, track: int, codec: int, data: bytes) -> None:
         data += f"{self.name}{self.ticks:06}".encode()
-        self.link.send(wire.PUBLISH, struct.pack("<B?BBHqq", track, is_key, 0, codec, not is_key, 0, wire.clock()) + data)
+        self.link.send(wire.PUBLISH, struct.pack("<B?BBHqq", track, True, 0, codec, 0, 0, wire.clock()) + data)
         self.sent.append(Sent(time.time(), zlib.crc32(data), "speech" if track == wire.SPEECH else "video"))
 
     def handle(self, kind: int, fields: bytes) -> None:
@@ -173,13 +172,10 @@ class Page(Tab, Party):
             else:
                 self.played.append(Played(at_ms / 1000, *rest))
 
-    def choose(self, selector: str, value: object) -> None:
-        self.use(selector, "", f"it.value = '{value}', it.dispatchEvent(new Event('change', {{bubbles: true}}))")
-
     def open(self, panel: str) -> None:
         control = f"document.querySelector('[data-action={panel}]')"
-        given(soon(lambda: self.run(f"!{control}.hidden && ({control}.ariaExpanded == 'true' || !{control}.click())"), 30),
-              f"{self.name} has no {panel}")
+        opens = f"!{control}.hidden && ({control}.ariaExpanded == 'true' || !{control}.click())"
+        given(soon(lambda: self.run(opens), 30), f"{self.name} has no {panel}")
 
     def extend(self, ms: int) -> None:
         self.open("devices")
@@ -228,7 +224,7 @@ class Call:
                 yield viewer, frame, same[-1][1], same[-1][0]
 
     def shares(self, seconds: float) -> dict[tuple[str, str, str], float]:
-        """By source, viewer and track: how much of what is sent in the next seconds is played. Of a camera, in its better size."""
+        """The played share of the next seconds, by source, viewer and track. A camera counts by its better size."""
         since = time.time()
         time.sleep(seconds + 1.5)
         got = Counter((source.name, viewer.name, sent.stream) for viewer, _, source, sent in self.pairs(since)
@@ -240,7 +236,8 @@ class Call:
             shares[pair] = max(shares[pair], count / of)
         return shares
 
-    def expect(self, what: str, *groups: Sequence[str], within: float = 20, apart: Sequence[tuple[str, str]] = ()) -> None:
+    def expect(self, what: str, *groups: Sequence[str], within: float = 20,
+               apart: Sequence[tuple[str, str]] = ()) -> None:
         """In some 4 s that begin within that time, all in each group hear and see each other, and nobody else.
 
         `apart` has sources and viewers of one group between whom nothing may pass.
@@ -256,8 +253,10 @@ class Call:
             strays = [pair for pair in shares if pair not in wanted and named >= set(pair[:2])]
             if not (short or strays) or time.time() - began > within:
                 break
-        least = {track: f"{min((shares[pair] for pair in wanted if pair[2] == track), default=0):.0%}" for track in ("speech", "video")}
-        print(f"  {time.time() - self.began:3.0f} s, {what}: after {waited:.0f} s the worst pairs have {least}", short or "", flush=True)
+        speech, video = (min((shares[pair] for pair in wanted if pair[2] == track), default=1)
+                         for track in ("speech", "video"))
+        print(f"  {what}: after {waited:.0f} s the worst pairs play {speech:.0%} of speech and {video:.0%} of video",
+              flush=True)
         need(not strays, f"{what}: these are played: {strays}")
         if short:
             self.shortfalls.append(f"{what}: {short}")
@@ -280,7 +279,7 @@ class Call:
             pair, allowed = f"{source.name} to {viewer.name}", self.allowed_ms(source, viewer, sent.at, frame.at)
             worst[f"{pair} ({allowed})"] = max(worst[f"{pair} ({allowed})"], frame.at - sent.at)
             if frame.at - sent.at > allowed / 1000 + ROUNDING_S:
-                faults[f"{pair} is late"].append(f"{sent.stream} {when}: {1000 * (frame.at - sent.at):.0f} ms of {allowed}")
+                faults[f"{pair} is late"].append(f"{sent.stream} {when}: {frame.at - sent.at:.3f} s of {allowed} ms")
             said_in = {view.room for view in source.views(sent.at - ROUNDING_S, sent.at)}
             heard_in = {view.room for view in viewer.views(sent.at - MOVES_WITHIN_S, frame.at + MOVES_WITHIN_S)}
             if said_in and heard_in and not said_in & heard_in:

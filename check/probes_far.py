@@ -1,11 +1,13 @@
-"""Probes of far partners, and of a chair's deadline: docs/far-partners.md. Each needs two idle cores."""
+"""Probes of far partners, and of a chair's deadline: docs/far-partners.md. Each needs three idle cores."""
 import re
 import signal
+import subprocess
 import time
+from collections.abc import Callable
 from pathlib import Path
 
 from basics import text_of
-from browser import guest_link
+from browser import Chromium, Tab, guest_link
 from far_call import Call, Line, Member, Page
 from probes_doors import FLAGS, NAME, prepare
 from probes_rooms import divide, on_a_disk, readable
@@ -129,7 +131,8 @@ def far_rooms(r: Room) -> None:
     need(not [sent for viewer, _, source, sent in call.pairs(interpreted) if source is lima and viewer is not faro
               and sent and sent.at > interpreted and "speech" in sent.stream], "the floor hears a far interpreter")
     outsiders = "".join(readable(r[name]) for name in "abc")
-    need(not re.search("hush|secret", outsiders) and not on_a_disk("hush ", *"abcd"), "a member reads what is not theirs")
+    need(not re.search("hush|secret", outsiders), "a member reads what is not theirs")
+    need(not on_a_disk("hush ", *"abcd"), "a private word is on a disk")
     texts = {page: page.run("document.body.textContent") for page in (faro, lima)}
     given("hush one" in texts[faro], "the word is not shown")
     need("secret of the room" not in texts[faro] and not re.search("hush (one|two)", texts[lima]),
@@ -163,7 +166,7 @@ def far_door(r: Room) -> None:
     call.judge()
 
 
-def set_deadline(r: Room, call: Call, ms: int, order: object, nodes: str = "abcd") -> None:
+def set_deadline(r: Room, call: Call, ms: int, order: Callable[[], object], nodes: str = "abcd") -> None:
     """Pages are held to a shorter one from 2 s after all those nodes have it."""
     call.deadlines.append((time.time(), max(ms, call.deadlines[-1][1])))
     order()
@@ -214,8 +217,27 @@ def chairs_deadline(r: Room) -> None:
 
 
 @probe
+def first_deadline(r: Room) -> None:
+    """What is chosen on the start page holds for a newcomer, and after both have crashed."""
+    r["a"].launch("start", page=True)
+    tab = Tab(Chromium(r, "a"))
+    tab.call("Page.navigate", url=r["a"].page())
+    given(soon(lambda: tab.run("window.deadline && document.readyState == 'complete'"), 30), "no start page")
+    tab.choose("#deadline", 350)
+    tab.submit("#title", "Daily call")
+    given(soon(lambda: not r["a"].run("invite").returncode, 30), "no meeting starts")
+    r.start("b", "join", r.invite("a")).wait_for("admitted")
+    for when in ("at first", "after a crash"):
+        deadlines = [r[name].status()["deadline_ms"] for name in "ab"]
+        need(deadlines == [350, 350], f"{when}, the deadlines are {deadlines}")
+        r.stop(*"ab")
+        r.start("a", "host")
+        r.start("b", "join")
+
+
+@probe
 def far_recorded(r: Room) -> None:
-    """A recorder and a speech engine get all that a far partner says, at any extension and across changes of the deadline."""
+    """A recorder and a speech engine get all that the furthest partner says, across changes of the deadline."""
     call = gather(r, talkers="")
     a, d = r["a"], r["d"]
     far = arrive(r, call, "Faro", Line(r, 2, 230), 800)
@@ -224,7 +246,10 @@ def far_recorded(r: Room) -> None:
     a.must("chair", "captioner", "d")
     engine = d.spawn("engine.txt", "caption", "--engine", "wc -c")
     recorder = d.spawn("recorder.txt", "record", "call.mp4", "--height", "360")
-    given(soon(lambda: a.view().get("recording") and "Writing captions" in text_of("engine.txt")), "nothing is recorded")
+    described = d.spawn("watch.txt", "watch", "Faro", "--speech", "6006", stdout=subprocess.PIPE)
+    copying = "ffmpeg -protocol_whitelist pipe,udp,rtp -f sdp -i - -ac 1 -flush_packets 1 heard.wav"
+    copier = r.launch("watch.txt", *copying.split(), stdin=described.stdout)
+    given(soon(lambda: a.view().get("recording") and "Writing captions" in text_of("engine.txt")), "they do not start")
     time.sleep(3)
     began = time.time()
     far.press("Unmute")
@@ -235,16 +260,20 @@ def far_recorded(r: Room) -> None:
     time.sleep(6)
     for program in (recorder, engine):
         program.send_signal(signal.SIGINT)
+    copier.kill()
     code, _ = recorder.wait(60), engine.wait(60)
-    heard = sum(viewer.name == "d" and bool(sent) and "speech" in sent.stream for viewer, _, _, sent in call.pairs(began)) / 50
+    heard = sum("speech" in sent.stream for viewer, _, _, sent in call.pairs(began) if sent and viewer.name == "d") / 50
     said = sum(each.at > began and "speech" in each.stream for each in far.sent) / 50
-    kept, (verdict, lines, _) = seconds_of_sound("call.mp4", above=50), a.transcript()
+    kept, (verdict, lines, _) = seconds_of_sound("call.mp4"), a.transcript()
     captioned = sum(int(line) for line in lines if line.isdigit()) / 32000
-    seen = f"of {said} s, {heard} s are heard, {kept} s are recorded with exit {code}, and {captioned:.1f} s captioned with exit {verdict}: {lines}"
-    print(f"  {seen}\n  {text_of('recorder.txt')}", flush=True)
-    given(said > 20, "little was said")
+    loud = seconds_of_sound("heard.wav")  # the browser takes some of it for noise
+    seen = (f"of {said} s, {heard} s are heard and {captioned:.1f} s captioned with exit {verdict}; "
+            f"of {loud} s that are loud, {kept} s are recorded with exit {code}")
+    print(f"  {seen}", flush=True)
+    is_doubted = verdict or re.search("speech|microphone", text_of("recorder.txt"))
+    given(said > 20 and loud > 10, "little was said")
     need(heard > 0.98 * said, seen)
-    need(min(kept, captioned) > heard - 0.5 and (code == verdict == 0 or heard < said), seen)
+    need(kept > loud - 1 and captioned > heard - 0.5 and (heard < said or not is_doubted), seen)
     call.judge()
 
 
@@ -256,11 +285,12 @@ def far_member(r: Room) -> None:
     r.start("f", "join", r.invitation, "--guests", "0", page=True)
     far = Page(r, "Faro", line)
     far.join(r["f"].page(), "Faro").press("Save the far partner")
-    need(saved := far.browser.take_download(), "no page is saved")
+    name, page = far.browser.take_download() or ("", b"")
+    need(page, "no page is saved")
     need("extension_ms" not in r["a"].must("chair", "show", "--json"), "a member is a far partner unasked")
     r["f"].leave()
-    Path(saved[0]).write_bytes(saved[1])
-    call.add(far.join(Path(saved[0]).resolve().as_uri(), "Faro"))
+    Path(name).write_bytes(page)
+    call.add(far.join(Path(name).resolve().as_uri(), "Faro"))
     far.press("Be a far partner")
     far.go_on_air()
     is_labelled(call, "Faro", a=750)

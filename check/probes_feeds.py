@@ -1,14 +1,17 @@
 """Probes of docs/ffmpeg.md: a page's camera in other programs, and the end of a feed."""
+import re
 import signal
 import subprocess
 import time
 
 from basics import sh, text_of
 from browser import Chromium, Tab, gather, guest_link
-from room import Room, given, need, probe, soon
+from room import HERE, Room, given, need, probe, soon
 from voices import Listener, seconds_of_sound
 
 SCENE = "color=0xc83c28:s=640x360:r=15:d=4[wall];color=white:s=80x80[square];[wall][square]overlay=t*140:140:shortest=1"
+GSTREAMER = ("gst-launch-1.0 -e udpsrc address=127.0.0.1 port=6008 caps=application/x-rtp,encoding-name=VP9 "
+             "! rtpvp9depay ! matroskamux ! filesink location=gstreamer.mkv")
 WIDTH, HEIGHT = 64, 36
 
 
@@ -26,7 +29,7 @@ def seconds_of_scene(file: str) -> int:
 
 @probe
 def page_camera(r: Room) -> None:
-    """A Chromium guest's VP9 goes to a file, to HLS, and by `watch` to IVF, ffmpeg and GStreamer. Its host dies midway."""
+    """A Chromium guest's VP9 goes to a file, HLS, IVF, ffmpeg and GStreamer. Its host dies midway."""
     gather(r, hosts="b", others="d")
     a = r["a"]
     sh(f"ffmpeg -v error -f lavfi -i '{SCENE}' -pix_fmt yuv420p camera.y4m")
@@ -40,10 +43,9 @@ def page_camera(r: Room) -> None:
     programs += [a.spawn("programs.txt", "record", file, "--height", "360") for file in ("call.mp4", "call.m3u8")]
     described = a.spawn("programs.txt", "watch", "Gil", "--video", "6004", stdout=subprocess.PIPE)
     a.spawn("programs.txt", "watch", "Gil", "--video", "6008")
-    programs += [r.launch("programs.txt", *"ffmpeg -protocol_whitelist pipe,udp,rtp -f sdp -i - -c copy ffmpeg.mkv".split(),
-                          stdin=described.stdout),
-                 r.launch("programs.txt", *"gst-launch-1.0 -e udpsrc address=127.0.0.1 port=6008 caps=application/x-rtp,"
-                          "encoding-name=VP9 ! rtpvp9depay ! matroskamux ! filesink location=gstreamer.mkv".split())]
+    manuals = re.findall(r"(ffmpeg -protocol_whitelist .*) -t 5", text_of(str(HERE.parent / "docs/ffmpeg.md")))[-1]
+    programs += [r.launch("programs.txt", *manuals.split(), "ffmpeg.mkv", stdin=described.stdout),
+                 r.launch("programs.txt", *GSTREAMER.split())]
     time.sleep(15)
     r.stop("b")
     time.sleep(20)
@@ -51,7 +53,8 @@ def page_camera(r: Room) -> None:
         program.send_signal(signal.SIGINT)
     codes = [program.wait(60) for program in programs]
     given("vp9" in sh("ffprobe -v error -show_entries stream=codec_name watched.ivf"), "the camera is not VP9")
-    moving = {file: seconds_of_scene(file) for file in ("watched.ivf", "call.mp4", "call.m3u8", "ffmpeg.mkv", "gstreamer.mkv")}
+    files = "watched.ivf", "call.mp4", "call.m3u8", "ffmpeg.mkv", "gstreamer.mkv"
+    moving = {file: seconds_of_scene(file) for file in files}
     print(f"  of 35 s: {moving}; exits {codes}", flush=True)
     need(min(moving.values()) >= 25, f"of 35 s, so many show the camera: {moving}")
 

@@ -30,10 +30,10 @@ def hum(r: Room, node: str, source: str = f"sine={HERTZ}") -> None:
     r.launch("ffmpeg.log", *command.split())
 
 
-def seconds_of_sound(recording: str, above: int = 1000) -> float:
+def seconds_of_sound(recording: str) -> float:
     command = f"ffmpeg -v error -i {recording} -ar 8000 -f s16le -"
     sound = array.array("h", subprocess.run(command.split(), stdin=subprocess.DEVNULL, capture_output=True).stdout)
-    return sum(max(sound[at:at + 800]) > above for at in range(0, len(sound) - 800, 800)) / 10
+    return sum(max(sound[at:at + 800]) > 1000 for at in range(0, len(sound) - 800, 800)) / 10
 
 
 class Listener:

@@ -1,5 +1,6 @@
 // Runs in a guest's page before its own script, and logs what far_call.py judges: each frame that an encoder gave,
 // each that a decoder was given, and what the page showed. A frame is known by its CRC-32.
+/* global window, document, sessionStorage, Storage, addEventListener, setInterval, VideoDecoder, Worker */
 {
   const log = (window.witnessed = JSON.parse(sessionStorage.witnessed ?? "[]"));
   addEventListener("pagehide", () => (sessionStorage.witnessed = JSON.stringify(log)));
