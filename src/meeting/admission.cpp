@@ -18,7 +18,7 @@ const Entry* proof_of_overtime(const Log& log, const PeerId& id, Date today) {
         is_of_that_call(badge.date()))
       return badge.entry;
   }
-  for (const Entry& entry : log.between({kTopic<Badges>, id}, {kTopic<Badges>, id, UINT64_MAX})) {
+  for (const Entry& entry : log.all_by<Badges>(id)) {
     for (const Badges::Given& given : entry.as<Badges>()->given) {
       const Date date = entry.as<Badges>()->started + given.at_ms;
       if (is_of_that_call(date) && (!goodbye || goodbye->as<Goodbye>()->date < date)) return &entry;
@@ -126,14 +126,12 @@ std::vector<const Entry*> grounds_for(const Log& log, const PeerId& id, Date tod
     if (order->as<Removal>()) add_with_term(order);
   }
   // It may be going by an order that is void.
-  for (const PeerId& chair : orders.chairs().all()) {
-    for (const Entry* order : orders.void_orders_of(chair)) {
-      const Subject subject = order->subject();
-      const bool bears_on_it =
-          subject == kDoor || subject == kLink || subject == Subject{kTopic<Certificate>, id};
-      if (bears_on_it && !orders.is_replaced(subject, *order))
-        std::ranges::for_each(orders.chairs().pages_for(*order), add);
-    }
+  for (const Entry* order : orders.void_orders()) {
+    const Subject subject = order->subject();
+    const bool bears_on_it =
+        subject == kDoor || subject == kLink || subject == Subject{kTopic<Certificate>, id};
+    if (bears_on_it && !orders.is_replaced(subject, *order))
+      std::ranges::for_each(orders.chairs().pages_for(*order), add);
   }
   std::vector<const Entry*> cleared;
   judge(log, id, today, &cleared);
@@ -197,14 +195,11 @@ bool may_show_ticket(const Log& log, const PeerId& member, const PeerId& key) {
     }
     return std::nullopt;
   };
-  const auto has_void_link = [&](const PeerId& chair) {
-    return std::ranges::any_of(orders.void_orders_of(chair), [&](const Entry* order) {
-      return order->subject() == kLink && ticket_of(*order) == key;
-    });
+  const auto is_its_link = [&](const Entry* order) {
+    return order->subject() == kLink && ticket_of(*order) == key;
   };
   const auto rank = rank_of(key);
-  return rank || std::ranges::any_of(orders.chairs().all(), has_void_link) ? rank > rank_of(shown->key)
-                                                                           : true;
+  return rank || std::ranges::any_of(orders.void_orders(), is_its_link) ? rank > rank_of(shown->key) : true;
 }
 
 bool is_closed(const Log& log) { return door_mode(log) != DoorMode::open || log.find(kLink); }

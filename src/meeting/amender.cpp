@@ -26,10 +26,7 @@ const RollRow* row_of(const Ledger& orders, const Entry& closing, const Fingerpr
 // It names the latest amendments that keep somebody in, so that it puts nobody out by coming ahead of them.
 Draft hearing_out(const Log& log, const Entry& closing, const std::vector<PeerId>& heard) {
   Amendment page{{}, closing.name()};
-  for (const PeerId& id : heard) {
-    const Fingerprint name = veil_of(log.key(), id);
-    page.heard.push_back(Reader{name}.u64());
-  }
+  for (const PeerId& id : heard) page.heard.push_back(start_of(veil_of(log.key(), id)));
   Basis basis;
   const auto keeps_in = [](const Amendment::Late& each) { return each.row.in != 0; };
   for (const Entry* earlier : log.orders().amendments_of(closing) | std::views::reverse) {
@@ -74,8 +71,7 @@ std::vector<PeerId> Amender::due_to_be_heard(Instant now, const Entry& closing) 
   for (const auto& [id, since] : listed_since_) {
     if (due.size() == kMostHeardAtOnce) break;
     if (now < std::max(since, held_since_.at(closing.name())) + wait) continue;
-    if (const Fingerprint name = veil_of(log_.key(), id); !heard.contains(Reader{name}.u64()))
-      due.push_back(id);
+    if (!heard.contains(start_of(veil_of(log_.key(), id)))) due.push_back(id);
   }
   return due;
 }
@@ -83,10 +79,7 @@ std::vector<PeerId> Amender::due_to_be_heard(Instant now, const Entry& closing) 
 void Amender::amend(Instant now, Date today, const Entry& closing) {
   const Ledger& orders = log_.orders();
   std::set<std::pair<Fingerprint, Stay>> done;  // with the stay that is over
-  for (const Entry* amendment : orders.amendments_of(closing)) {
-    for (const Amendment::Late& each : amendment->as<Amendment>()->late)
-      done.emplace(each.row.name, each.row.over);
-  }
+  for (const Amendment::Late& each : orders.late_rows_of(closing)) done.emplace(each.row.name, each.row.over);
   std::vector<Amendment::Late> late;
   for (const RollRow* row : rows_of_leavers(log_, closing)) late.push_back({{row->name, 0, row->in}, {}});
 
@@ -105,16 +98,14 @@ void Amender::amend(Instant now, Date today, const Entry& closing) {
   const FingerprintMap<PeerId> keys = heard.empty() ? FingerprintMap<PeerId>{} : ticket_holders(log_);
   for (const PeerId& id : heard) {
     keep_if_late(veil_of(log_.key(), id), &id);
-    for (const Entry& entry : log_.between({kTopic<Badges>, id}, {kTopic<Badges>, id, UINT64_MAX})) {
+    for (const Entry& entry : log_.all_by<Badges>(id)) {
       for (const Badges::Given& given : entry.as<Badges>()->given)
         keep_if_late(given.name, keys.contains(given.name) ? &keys.at(given.name) : nullptr);
     }
   }
 
-  for (size_t first = 0; first < late.size(); first += kMostLateOnAPage) {
-    const auto some = late | std::views::drop(first) | std::views::take(kMostLateOnAPage);
-    chair_.give(now, today, {Amendment{{}, closing.name(), {some.begin(), some.end()}}, Basis{}});
-  }
+  for (const auto& some : pieces_of(late, kMostLateOnAPage))
+    chair_.give(now, today, {Amendment{{}, closing.name(), some}, Basis{}});
   if (!heard.empty()) chair_.give(now, today, hearing_out(log_, closing, heard));
 }
 

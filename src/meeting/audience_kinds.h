@@ -127,15 +127,8 @@ struct Enclosure {
   };
   std::optional<Part> part;
 
-  void write(Writer& out) const {
-    if (part) Packer{out}(kMark, *part);
-  }
-  static Enclosure read(Reader& in) {
-    Enclosure enclosure;
-    if (in.empty() || in.rest().front() != kMark) return enclosure;
-    in.u8();
-    Unpacker{in}(enclosure.part.emplace(Part{}));
-    return enclosure;
+  static void fields(auto& code, auto& m) {
+    if (code.marks(kMark, m.part.has_value())) code(m.part);
   }
 };
 

@@ -9,12 +9,6 @@ namespace tidemesh::meeting {
 // of the guests who are still here are written again well before that.
 constexpr uint64_t kRenewHostingAfter = 256;
 
-bool Author::Limit::take(Instant now) {
-  if (!allowance.has(now)) return false;
-  allowance.spend(now, spacing, (burst - 1) * spacing);
-  return true;
-}
-
 std::optional<EntryId> Author::write(Moment at, Body body, Stamp earliest) {
   const Entry draft{identity_.id(), 0, body};
   if (const Entry* earlier = log_.find(draft.subject())) earliest = std::max(earliest, earlier->stamp + 1);

@@ -51,14 +51,6 @@ class Author {
   const std::optional<Seed>& ticket() const { return ticket_; }
 
  private:
-  // Lets through a burst, and then one in each `spacing`.
-  struct Limit {
-    int burst;
-    Duration spacing;
-    Allowance allowance;
-    bool take(Instant now);
-  };
-
   // Nothing if the log did not take it.
   std::optional<EntryId> write(Moment at, Body body, Stamp earliest = 0);
   Result<> write_hand(Moment at, bool up);
@@ -84,7 +76,7 @@ class Author {
   uint64_t hostings_written_ = 0;
   CommonDate common_date_;
   std::optional<Ticket> own_ticket_;
-  Limit own_news_{20, 250ms};
+  RateLimit own_news_{20, 250ms};
 };
 
 }  // namespace tidemesh::meeting

@@ -9,9 +9,7 @@ namespace {
 constexpr int kLongestChain = 16;
 constexpr size_t kIdleHolders = 4096;
 
-bool gives_badges(const Entry& entry) {
-  return entry.as<Badges>() || entry.as<Register>() || entry.as<Sighting>() || entry.as<Acquaintance>();
-}
+bool gives_badges(const Entry& entry) { return entry.is<Badges, Register, Sighting, Acquaintance>(); }
 
 bool is_root(const Ledger& orders, const PeerId& id) {
   return !is_removed(orders, id) &&
@@ -120,21 +118,6 @@ void BadgeBook::tidy(const Ledger& orders) {
   }
   holders_ = std::move(kept);
   reroot(orders);
-}
-
-std::span<const BadgeBook::Badge> BadgeBook::badges_of(const Fingerprint& name) const {
-  const auto found = holders_.find(name);
-  return found == holders_.end() ? std::span<const Badge>{} : found->second.badges;
-}
-
-const Entry* BadgeBook::goodbye_of(const Fingerprint& name) const {
-  const auto found = goodbyes_.find(name);
-  return found == goodbyes_.end() ? nullptr : found->second;
-}
-
-bool BadgeBook::has_been_in(const Fingerprint& name) const {
-  const auto found = holders_.find(name);
-  return found != holders_.end() && found->second.sponsor;
 }
 
 bool BadgeBook::is_rooted(const PeerId& id, const Ledger& orders) const {

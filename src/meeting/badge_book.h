@@ -43,10 +43,10 @@ class BadgeBook {
   // Frees the room of holders whose badges have all gone. Call now and then.
   void tidy(const Ledger& orders);
 
-  std::span<const Badge> badges_of(const Fingerprint& name) const;
-  const Entry* goodbye_of(const Fingerprint& name) const;
+  std::span<const Badge> badges_of(const Fingerprint& name) const { return peek(holders_, name).badges; }
+  const Entry* goodbye_of(const Fingerprint& name) const { return peek(goodbyes_, name); }
   // By the word of an issuer who is rooted.
-  bool has_been_in(const Fingerprint& name) const;
+  bool has_been_in(const Fingerprint& name) const { return peek(holders_, name).sponsor != nullptr; }
   bool is_rooted(const PeerId& id, const Ledger& orders) const;
   // What its badges alone give it.
   Credit credit_of(const Fingerprint& name) const;

@@ -22,9 +22,8 @@ BarrierNames BarrierNames::read(Reader& in) {
 
 const Entry* find_barrier(const Log& log, EntryId name) {
   if (const Entry* order = log.orders().find(name)) return order;
-  const Log::ById& all = log.by_id(Section::orders);
-  const auto found = all.find(name);
-  return found != all.end() && found->second->as<Dismissal>() != nullptr ? found->second : nullptr;
+  const Entry* word = peek(log.by_id(Section::orders), name);
+  return word != nullptr && word->is<Dismissal>() ? word : nullptr;
 }
 
 bool Barriers::follow_log() {

@@ -23,27 +23,22 @@ constexpr size_t kMostGoodbyesSought = 8;
 
 }  // namespace
 
-Briefing::Contact& Briefing::contact(Peer peer) {
-  if (index(peer) >= contacts_.size()) contacts_.resize(index(peer) + 1);
-  return contacts_[index(peer)];
-}
-
 void Briefing::note_barrier(Instant now, EntryId name) {
   if (barriers_.size() == kMostRepeated) barriers_.pop_front();
   barriers_.emplace_back(name, now);
 }
 
 void Briefing::note(Peer from, const Summary& theirs) {
-  contact(from).is_behind = !theirs.caught_up && theirs.hashes[0] != log_.hash(Section::orders);
-  contact(from).is_catching_up = !theirs.caught_up;
-  contact(from).is_blank = theirs.holdings[0].entries == 0;
+  contacts_[from].is_behind = !theirs.caught_up && theirs.hashes[0] != log_.hash(Section::orders);
+  contacts_[from].is_catching_up = !theirs.caught_up;
+  contacts_[from].is_blank = theirs.holdings[0].entries == 0;
 }
 
 // A node takes part as soon as it has the orders, and a large meeting's signals take seconds more. Nobody is
 // to be recorded unawares meanwhile, so these go ahead of the answer that lets it in.
 void Briefing::show_recorders(Instant now, Peer to) {
-  if (now < contact(to).shown_recorders_at + kShowEvery) return;
-  contact(to).shown_recorders_at = now;
+  if (now < contacts_[to].shown_recorders_at + kShowEvery) return;
+  contacts_[to].shown_recorders_at = now;
   size_t shown = 0;
   for (const Entry& entry : log_.all<Signal>()) {
     const Signal::Kind kind = entry.as<Signal>()->kind;
@@ -78,7 +73,7 @@ std::vector<const Entry*> Briefing::deciding_goodbyes() {
 
 // They take turns for as long as that member asks, so one that was lost comes again.
 void Briefing::show_goodbyes(Instant now, Peer to) {
-  Contact& other = contact(to);
+  Contact& other = contacts_[to];
   if (now < other.shown_goodbyes_at + kShowEvery) return;
   other.shown_goodbyes_at = now;
   const std::vector<const Entry*> goodbyes = deciding_goodbyes();
@@ -89,14 +84,14 @@ void Briefing::show_goodbyes(Instant now, Peer to) {
 }
 
 void Briefing::note_goodbye(Peer from, const Entry& goodbye) {
-  if (contact(from).seen.size() < kMostGoodbyesSeen) contact(from).seen.insert(goodbye.author);
+  if (contacts_[from].seen.size() < kMostGoodbyesSeen) contacts_[from].seen.insert(goodbye.author);
 }
 
 // It is serving, and may have missed the push. A comparison takes several letters, and at an overrun door
 // each of them waits or is dropped.
 void Briefing::repeat_barriers(Instant now, Peer to) {
-  if (now < contact(to).repeated_at + kShowEvery / 2) return;
-  contact(to).repeated_at = now;
+  if (now < contacts_[to].repeated_at + kShowEvery / 2) return;
+  contacts_[to].repeated_at = now;
   for (const auto& [name, came_at] : barriers_) {
     const Entry* order = log_.orders().find(name);
     if (order && now < came_at + kBarriersRepeatedFor) outbox_.repeat_order(to, *order);
@@ -106,7 +101,7 @@ void Briefing::repeat_barriers(Instant now, Peer to) {
 // A summary only claims that there are more orders, and a comparison takes several letters. So one that keeps
 // somebody out goes with it, to a member who is catching up. They take turns, the latest first.
 void Briefing::show_barrier(Instant now, Peer to) {
-  Contact& other = contact(to);
+  Contact& other = contacts_[to];
   if (other.is_blank || !other.is_behind || now < other.shown_barrier_at + kShowBarrierEvery) return;
   other.shown_barrier_at = now;
   std::vector<const Entry*> barriers = barriers_in_force(log_);

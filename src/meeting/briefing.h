@@ -17,7 +17,7 @@ class Briefing {
   // A removal or closing that is news to this node.
   void note_barrier(Instant now, EntryId name);
   void note(Peer from, const Summary& theirs);
-  void forget(Peer peer) { contact(peer) = {}; }
+  void forget(Peer peer) { contacts_.erase(peer); }
 
   // For a member who is catching up.
   void show_recorders(Instant now, Peer to);
@@ -27,14 +27,14 @@ class Briefing {
   // Call before each summary.
   void show_barrier(Instant now, Peer to);
   // How many goodbyes that member has to be shown before it may go by a summary.
-  size_t goodbyes_for(Peer to) { return contact(to).is_catching_up ? deciding_goodbyes().size() : 0; }
+  size_t goodbyes_for(Peer to) { return contacts_[to].is_catching_up ? deciding_goodbyes().size() : 0; }
 
   // For this node, while it is catching up.
   void note_goodbye(Peer from, const Entry& goodbye);
   bool lacks_goodbyes(Peer from, const Summary& theirs) {
-    return contact(from).seen.size() < theirs.goodbyes;
+    return contacts_[from].seen.size() < theirs.goodbyes;
   }
-  void forget_goodbyes(Peer from) { contact(from).seen.clear(); }
+  void forget_goodbyes(Peer from) { contacts_[from].seen.clear(); }
 
  private:
   struct Contact {
@@ -50,13 +50,12 @@ class Briefing {
     bool is_behind = false;  // by its last summary, it is catching up and has other orders
   };
 
-  Contact& contact(Peer peer);
   std::vector<const Entry*> deciding_goodbyes();
 
   const Log& log_;
   const Mesh& mesh_;
   Outbox& outbox_;
-  std::vector<Contact> contacts_;                     // by peer
+  std::map<Peer, Contact> contacts_;
   std::deque<std::pair<EntryId, Instant>> barriers_;  // the latest, and when each came
   std::vector<Fingerprint> leavers_;
   std::pair<uint64_t, uint64_t> leavers_as_of_;  // the hashes of the orders and the badges

@@ -5,9 +5,6 @@
 namespace tidemesh::meeting {
 namespace {
 
-// Within what others push on: see PushBudget.
-constexpr Duration kCaptionSpacing = 200ms;
-constexpr int kCaptionBurst = 20;
 constexpr int64_t kLongestAgoMs = 600'000;
 
 Result<CaptionText> check_caption(const Log& log, const PeerId& author, Date today,
@@ -84,8 +81,7 @@ Result<uint64_t> Meeting::caption(Instant now, CaptionRequest request) {
   if (const Result<> allowed = check_may_caption(self); !allowed) return tl::unexpected{allowed.error()};
   Result<CaptionText> text = check_caption(log_, self, date, request);
   if (!text) return tl::unexpected{text.error()};
-  if (!captioning_.has(now)) return fail("you are sending too fast; wait a moment");
-  captioning_.spend(now, kCaptionSpacing, (kCaptionBurst - 1) * kCaptionSpacing);
+  if (!captioning_.take(now)) return fail("you are sending too fast; wait a moment");
 
   if (text->line == 0)
     text->line = line_numbers_.draw(now, date, text->order, static_cast<Date>(request.ago_ms));

@@ -9,29 +9,20 @@ namespace {
 
 using Verb = Action::Verb;
 
-constexpr int kOrdersInABurst = 100;
-constexpr Duration kOrderSpacing = 50ms;
 // From another holder of the organiser's key, or from a member who got them before this node crashed.
 constexpr Duration kPagesComeWithin = 30s;
 // A guest that has yet to hear of a lowering signs its hand again at each new host, with the next stamp.
 constexpr Stamp kRoomForNewHosts = 32;
-// A reading of the members' date is as old as its letter, which can wait some seconds on a thin line.
-constexpr Date kLeastCorrection = 5000;
 constexpr Stamp kMostCorrections = 3;
-
-template <typename... Kinds>
-bool is_any_of(const Body& order) {
-  return (std::holds_alternative<Kinds>(order) || ...);
-}
 
 // Its date can count against a late badge, or places it in the record.
 bool has_lasting_date(const Body& order) {
-  return is_any_of<Closing, Door, Certificate, Removal, Captioner, Question, VoteClosed>(order);
+  return holds_any<Closing, Door, Certificate, Removal, Captioner, Question, VoteClosed>(order);
 }
 
 // Or it decides between two that have crossed.
 bool has_telling_date(const Body& order) {
-  return has_lasting_date(order) || is_any_of<Title, Spotlight, Places, Rooms, Interpreter, Deadline>(order);
+  return has_lasting_date(order) || holds_any<Title, Spotlight, Places, Rooms, Interpreter, Deadline>(order);
 }
 
 bool only_dates_the_record(const Entry* order) {
@@ -90,8 +81,7 @@ Result<std::optional<Seed>> Chair::give(Instant now, Situation situation, const 
   if (has_roll(action)) situation.next_ticket = Identity{ticket}.id();
   Result<std::vector<Draft>> orders = draft_orders(situation, action);
   if (!orders) return tl::unexpected{orders.error()};
-  if (!orders_.has(now)) return fail("you are giving orders too fast; wait a moment");
-  orders_.spend(now, kOrderSpacing, (kOrdersInABurst - 1) * kOrderSpacing);
+  if (!orders_.take(now)) return fail("you are giving orders too fast; wait a moment");
 
   const Identity signer{for_organiser ? *organiser_key_ : seed_};
   const Stamp stamp = stamp_for(orders->front().body, situation.today);
@@ -214,7 +204,7 @@ void Chair::redate(Instant now, Date today, Instant stopwatch_since, const Recor
     const Date date = today - std::min(today, static_cast<Date>((now - given_at) / 1ms));
     const Date shown = orders.date_of(order);
     const Stamp count = orders.redating_of(order) ? orders.redating_of(order)->stamp : 0;
-    if (std::max(date, shown) - std::min(date, shown) <= kLeastCorrection || count >= kMostCorrections ||
+    if (apart(date, shown) <= kDatesDifferBy || count >= kMostCorrections ||
         (!has_lasting_date(order.body) && !orders.are_crossed(order.subject())))
       continue;
     // An earlier call may have been dated ahead too. The order still follows its records.

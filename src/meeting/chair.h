@@ -2,6 +2,7 @@
 
 #include "meeting/doorkeeper.h"
 #include "meeting/orders.h"
+#include "meeting/spreading.h"
 
 namespace tidemesh::meeting {
 
@@ -50,7 +51,7 @@ class Chair {
   Publish publish_;
   std::optional<Seed> organiser_key_;
   std::optional<Date> insisted_at_;
-  Allowance orders_;
+  RateLimit orders_{100, 50ms};
   uint64_t drawn_ = 0;
   std::map<PeerId, Instant> half_dismissed_since_;
   std::map<EntryId, Instant> given_at_;

@@ -12,8 +12,7 @@ constexpr Stamp kWildStamp = kLatestStamp / 2;
 
 // It opens, admits, unmutes or unbars.
 bool lets_in(const Entry& order) {
-  return order.as<Door>() || order.as<Certificate>() || order.as<Amendment>() ||
-         (order.as<Mute>() && !order.as<Mute>()->on) ||
+  return order.is<Door, Certificate, Amendment>() || (order.as<Mute>() && !order.as<Mute>()->on) ||
          (order.as<CameraOrder>() && order.as<CameraOrder>()->place != Place::barred);
 }
 
@@ -21,9 +20,7 @@ bool lets_in(const Entry& order) {
 
 std::optional<PeerId> Chairs::is_about(const Entry& entry) {
   if (entry.as<Founding>()) return entry.author;
-  if (entry.as<Appointment>() || entry.as<Reappointment>() || entry.as<Dismissal>() ||
-      entry.as<OldDismissal>())
-    return entry.subject().who;
+  if (entry.is<Appointment, Reappointment, Dismissal, OldDismissal>()) return entry.subject().who;
   return std::nullopt;
 }
 
@@ -57,9 +54,8 @@ std::set<uint64_t> Chairs::Person::followed_from(std::vector<uint64_t> numbers) 
   while (!numbers.empty()) {
     const uint64_t number = numbers.back();
     numbers.pop_back();
-    if (const auto found = dismissals.find(number);
-        followed.insert(number).second && found != dismissals.end())
-      std::ranges::copy(found->second.follows, std::back_inserter(numbers));
+    if (followed.insert(number).second)
+      std::ranges::copy(peek(dismissals, number).follows, std::back_inserter(numbers));
   }
   return followed;
 }
@@ -78,10 +74,8 @@ Chairs::Endings Chairs::Person::endings_of(const Entry& appointment) const {
 }
 
 const Entry* Chairs::term_of(const PeerId& id) const {
-  const auto person = people_.find(id);
-  if (person == people_.end()) return nullptr;
   const Entry* latest = nullptr;
-  for (const Term& term : person->second.terms) {
+  for (const Term& term : peek(people_, id).terms) {
     if (term.endings.empty() && (!latest || term.appointment->order() > latest->order()))
       latest = term.appointment;
   }
@@ -93,27 +87,21 @@ std::vector<PeerId> Chairs::all() const {
   return {ids.begin(), ids.end()};
 }
 
-std::vector<const Entry*> Chairs::entries_about(const PeerId& id) const {
-  return has_chaired(id) ? people_.at(id).entries : std::vector<const Entry*>{};
-}
-
 size_t Chairs::dismissals_of(const PeerId& id) const {
-  return has_chaired(id) ? people_.at(id).dismissals.size() + people_.at(id).old.size() : 0;
+  return peek(people_, id).dismissals.size() + peek(people_, id).old.size();
 }
 
 bool Chairs::is_half_dismissed(const PeerId& id) const {
-  return has_chaired(id) && std::ranges::any_of(people_.at(id).terms, [](const Term& term) {
-           return !term.endings.empty() && std::ranges::none_of(term.endings, &Dismissed::is_whole);
-         });
+  return std::ranges::any_of(peek(people_, id).terms, [](const Term& term) {
+    return !term.endings.empty() && std::ranges::none_of(term.endings, &Dismissed::is_whole);
+  });
 }
 
 std::vector<const Entry*> Chairs::unanswered_appointments(const PeerId& id) const {
-  std::vector<const Entry*> appointments = entries_about(id);
-  std::erase_if(appointments, [&](const Entry* word) {
+  return filtered(entries_about(id), [&](const Entry* word) {
     const auto names_it = [&](const auto& each) { return contains(each.second.follows, word->id); };
-    return !word->as<Reappointment>() || std::ranges::any_of(people_.at(id).dismissals, names_it);
+    return word->is<Reappointment>() && std::ranges::none_of(people_.at(id).dismissals, names_it);
   });
-  return appointments;
 }
 
 bool Chairs::is_crossed(const PeerId& id) const {
@@ -130,12 +118,10 @@ bool Chairs::is_owed_appointment(const PeerId& id) const {
 
 bool Chairs::has_grounds(const Entry& order) const {
   if (founding_ && order.author == founding_->author) return true;
-  const auto person = people_.find(order.author);
-  return !is_about(order) && person != people_.end() &&
-         std::ranges::any_of(person->second.terms, [&](const Term& term) {
-           return order.basis ? term.appointment->id == order.basis->term
-                              : term.appointment->as<Appointment>() != nullptr;
-         });
+  return !is_about(order) && std::ranges::any_of(peek(people_, order.author).terms, [&](const Term& term) {
+    return order.basis ? term.appointment->id == order.basis->term
+                       : term.appointment->as<Appointment>() != nullptr;
+  });
 }
 
 Chairs::Listed Chairs::lists(const Dismissed& dismissal, const Fingerprint& plain,
@@ -154,17 +140,15 @@ Chairs::Listed Chairs::lists(const Dismissed& dismissal, const PeerId& member) c
 }
 
 std::vector<const Entry*> Chairs::pages_for(const Entry& order) const {
-  std::vector<const Entry*> pages = entries_about(order.author);
   const Fingerprint name = veil_of(key_, order.fingerprint());
   const Fingerprint witness = order.witness ? veil_of(key_, order.witness->by) : name;
-  std::erase_if(pages, [&](const Entry* each) {
+  return filtered(entries_about(order.author), [&](const Entry* each) {
     const RollPage* roll = roll_of(each->body);
     const auto falls_on_it = [&](const Fingerprint& one) {
       return RollPage::page_of(one, roll->pages) == roll->page;
     };
-    return !roll || !(falls_on_it(name) || falls_on_it(witness));
+    return roll != nullptr && (falls_on_it(name) || falls_on_it(witness));
   });
-  return pages;
 }
 
 Chairs::Endings Chairs::Person::endings_over(const Entry& order) const {
@@ -178,8 +162,7 @@ Chairs::Endings Chairs::Person::endings_over(const Entry& order) const {
 
 // All countersigned copies have one id, so one that does not count would keep out one that does.
 bool Chairs::is_witness(const Entry& order, const PeerId& member) const {
-  if (!has_chaired(order.author)) return false;
-  const Person& author = people_.at(order.author);
+  const Person& author = peek(people_, order.author);
   const auto names_it = [&](const Dismissed& each) { return lists(each, member) == Listed::yes; };
   return std::ranges::any_of(author.endings_over(order),
                              [&](const Dismissed* each) { return names_it(*each); }) ||
@@ -254,8 +237,7 @@ Chairs::Force Chairs::force_of(const Entry& order, const Fingerprint& name) cons
 }
 
 std::vector<uint64_t> Chairs::to_follow(const PeerId& id, size_t most) const {
-  if (!has_chaired(id)) return {};
-  const Person& person = people_.at(id);
+  const Person& person = peek(people_, id);
   std::vector<uint64_t> numbers;
   std::set<uint64_t> followed;
   for (const auto& [number, dismissal] : person.dismissals) {

@@ -27,7 +27,7 @@ class Chairs {
   std::vector<PeerId> all() const;
   bool has_chaired(const PeerId& id) const { return people_.contains(id); }
   // Its appointments, and the pages of its dismissals.
-  std::vector<const Entry*> entries_about(const PeerId& id) const;
+  std::vector<const Entry*> entries_about(const PeerId& id) const { return peek(people_, id).entries; }
   size_t dismissals_of(const PeerId& id) const;
   // A dismissal of that member has pages missing, and no whole one has followed it.
   bool is_half_dismissed(const PeerId& id) const;

@@ -37,8 +37,7 @@ Proviso proviso_of(const Entry& closing, const BadgeBook::Badge& badge) {
 std::vector<const Entry*> closings_in_effect(const Ledger& orders) {
   std::vector<const Entry*> all;
   for (const Subject& subject : {kDoor, kLink}) {
-    std::vector<const Entry*> closings;
-    std::ranges::copy_if(orders.live(subject), std::back_inserter(closings), &Entry::as<Closing>);
+    std::vector<const Entry*> closings = filtered(orders.live(subject), &Entry::as<Closing>);
     add_continued(orders, closings);
     all.insert(all.end(), closings.begin(), closings.end());
   }
@@ -48,18 +47,13 @@ std::vector<const Entry*> closings_in_effect(const Ledger& orders) {
 std::vector<const RollRow*> rows_of_leavers(const Log& log, const Entry& closing) {
   if (closing.subject() != kDoor) return {};
   std::set<std::pair<Fingerprint, Stay>> amended;
-  for (const Entry* amendment : log.orders().amendments_of(closing)) {
-    for (const Amendment::Late& each : amendment->as<Amendment>()->late)
-      amended.emplace(each.row.name, each.row.over);
-  }
+  for (const auto& each : log.orders().late_rows_of(closing)) amended.emplace(each.row.name, each.row.over);
   std::vector<const RollRow*> rows;
-  for (const Entry* page : log.orders().pages_of(closing)) {
-    for (const RollRow& row : page->as<Roll>()->rows) {
-      const Entry* goodbye = row.in == 0 ? nullptr : log.badges().goodbye_of(row.name);
-      if (goodbye && row.in <= goodbye->stamp && !contains(goodbye->as<Goodbye>()->knew, closing.name()) &&
-          !amended.contains({row.name, row.in}))
-        rows.push_back(&row);
-    }
+  for (const RollRow& row : log.orders().rows_of(closing)) {
+    const Entry* goodbye = row.in == 0 ? nullptr : log.badges().goodbye_of(row.name);
+    if (goodbye && row.in <= goodbye->stamp && !contains(goodbye->as<Goodbye>()->knew, closing.name()) &&
+        !amended.contains({row.name, row.in}))
+      rows.push_back(&row);
   }
   return rows;
 }
@@ -329,7 +323,7 @@ bool Clearance::was_heard_out(const Entry& closing, const Found& issuer, const F
                                     (issuer.page == Page::let_go && issuer.has(RollRow::kHeardEarlier));
   if (is_flagged && holder.page != Page::missing && !holder.has(RollRow::kListed)) return true;
   // An amendment hears nobody out until those that have whom they brought in are here.
-  const auto has_heard_it = [&, start = Reader{issuer.row.name}.u64()](const Entry* amendment) {
+  const auto has_heard_it = [&, start = start_of(issuer.row.name)](const Entry* amendment) {
     const auto is_held = [&](EntryId name) { return orders_.find(name) != nullptr; };
     if (!contains(amendment->as<Amendment>()->heard, start) ||
         !std::ranges::all_of(amendment->basis->names, is_held))

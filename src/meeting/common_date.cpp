@@ -9,8 +9,7 @@ namespace tidemesh::meeting {
 namespace {
 
 constexpr size_t kMostReadings = 14;
-// A reading is as old as its letter, which can wait some seconds on a thin line.
-constexpr int64_t kLeastErrorMs = 5000;
+constexpr auto kLeastErrorMs = static_cast<int64_t>(kDatesDifferBy);
 
 bool is_known(const Log& log, const PeerId& id, Date today) {
   return log.is_chair(id) || certificate_of(log, id, today);

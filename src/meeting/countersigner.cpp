@@ -51,11 +51,9 @@ bool Countersigner::review(Instant now, Date today, bool can_witness) {
   if (std::exchange(orders_seen_, log_.hash(Section::orders)) == orders_seen_) return has_expired;
 
   std::vector<Entry> lapsed;
-  for (const PeerId& chair : orders.chairs().all()) {
-    for (const Entry* order : orders.void_orders_of(chair)) {
-      if ((obeyed_.contains(order->name()) || counted_.contains(order->name())) && !order->witness)
-        lapsed.push_back(*order);
-    }
+  for (const Entry* order : orders.void_orders()) {
+    if ((obeyed_.contains(order->name()) || counted_.contains(order->name())) && !order->witness)
+      lapsed.push_back(*order);
   }
   for (const Entry& removal : lapsed)
     obeyed_.contains(removal.name()) ? keep(now, today, removal) : await_witness(now, removal);
@@ -92,8 +90,7 @@ void Countersigner::await_witness(Instant now, const Entry& removal) {
 }
 
 bool Countersigner::awaits_witness(const PeerId& id) const {
-  const auto found = awaited_.find(id);
-  const Entry* removal = found == awaited_.end() ? nullptr : log_.orders().find(found->second.removal);
+  const Entry* removal = awaited_.contains(id) ? log_.orders().find(awaited_.at(id).removal) : nullptr;
   return removal && !log_.is_chair(id) && !log_.orders().is_replaced(removal->subject(), *removal);
 }
 

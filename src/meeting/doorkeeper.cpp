@@ -24,12 +24,8 @@ constexpr Duration kReviewEvery = 2s;
 constexpr Duration kRegisterEvery = 10min;
 constexpr size_t kMostNotesOfOne = 4;
 constexpr size_t kMostNoted = 4096;
-// A reading of the members' date is as old as its letter, which can wait some seconds on a thin line.
-constexpr Date kLeastCorrection = 5000;
 
-bool is_same_date(std::optional<Date> a, Date b) {
-  return a && *a < b + kLeastCorrection && b < *a + kLeastCorrection;
-}
+bool is_same_date(std::optional<Date> a, Date b) { return a && apart(*a, b) < kDatesDifferBy; }
 
 std::vector<EntryId> orders_at_the_door(const Log& log) {
   std::vector<EntryId> names;
@@ -46,7 +42,7 @@ bool may_extend(const Badges& last, const Badges& next) {
   constexpr Date kRounding = 2;
   return last.given.size() <= kMostSentAgain && last.run == next.run && last.under == next.under &&
          last.has_one_clock == next.has_one_clock && last.issuers_stay() == next.issuers_stay() &&
-         last.started <= next.started + kRounding && next.started <= last.started + kRounding;
+         apart(last.started, next.started) <= kRounding;
 }
 
 }  // namespace
@@ -151,8 +147,7 @@ std::optional<Peer> Doorkeeper::take_issuer_to_ask(const Moment& at) {
 
 // Its announcement tells of a Join sooner than its next summary does.
 Stay Doorkeeper::stay_of(const Member& member) const {
-  const auto told = told_.find(member.run);
-  if (told != told_.end() && told->second != kNoStay) return told->second;
+  if (const Stay told = peek(told_, member.run); told > kNoStay) return told;
   return member.relays_only ? kNoStay : 0;
 }
 
@@ -236,8 +231,7 @@ void Doorkeeper::sign_needed(const Moment& at) {
   const std::vector<EntryId> in_force = orders_at_the_door(log_);
   std::vector<Note*> needed;
   for (Note& note : notes_ | std::views::values | std::views::join) {
-    if (note.stay <= kNoStay || (note.signed_as && *note.signed_as < started(at) + kLeastCorrection))
-      continue;
+    if (note.stay <= kNoStay || (note.signed_as && *note.signed_as < started(at) + kDatesDifferBy)) continue;
     if (note.under == in_force || !is_closed(log_)) continue;
     const Standing standing = standing_of(log_, note.id, at.date);
     const auto is_older = [&](EntryId order) {
@@ -254,7 +248,7 @@ void Doorkeeper::sign(const Moment& at, std::vector<Note*> notes) {
   std::ranges::stable_sort(notes, {}, &Note::under);
   const PeerId& self = mesh_.self().id;
   for (auto next = notes.begin(); next != notes.end();) {
-    const auto own = log_.between({kTopic<Badges>, self}, {kTopic<Badges>, self, UINT64_MAX});
+    const auto own = log_.all_by<Badges>(self);
     const Entry* last = own.empty() ? nullptr : &*std::ranges::max_element(own, {}, &Entry::order);
     // After the loss of its disk it is unlikely to take a place that it has lately filled.
     const uint64_t place = (last ? last->as<Badges>()->place : random_()) % Badges::kPlaces + 1;
@@ -281,12 +275,12 @@ void Doorkeeper::correct_early_dates(const Moment& at) {
   const std::vector<EntryId> in_force = orders_at_the_door(log_);
   std::set<Date> early;
   for (Note& note : notes_ | std::views::values | std::views::join) {
-    if (note.signed_as && *note.signed_as + kLeastCorrection <= started(at) && note.under != in_force)
+    if (note.signed_as && *note.signed_as + kDatesDifferBy <= started(at) && note.under != in_force)
       early.insert(*std::exchange(note.signed_as, started(at)));
   }
   const Member& self = mesh_.self();
   std::vector<Badges> batches;
-  for (const Entry& entry : log_.between({kTopic<Badges>, self.id}, {kTopic<Badges>, self.id, UINT64_MAX})) {
+  for (const Entry& entry : log_.all_by<Badges>(self.id)) {
     const Badges& batch = *entry.as<Badges>();
     if (batch.run == self.run && early.contains(batch.started) && batch.under != in_force)
       batches.emplace_back(batch).started = started(at);
@@ -296,13 +290,12 @@ void Doorkeeper::correct_early_dates(const Moment& at) {
 
 // The same for a run whose stopwatch is lost.
 void Doorkeeper::doubt_earlier_runs(const Moment& at) {
-  if (at.date < at.own_date + kLeastCorrection) return;
+  if (at.date < at.own_date + kDatesDifferBy) return;
   const Member& self = mesh_.self();
   std::map<uint64_t, Withdrawal> owed;
   for (const Entry* closing : closings_in_effect(log_.orders())) {
     const Date closed = log_.orders().date_of(*closing);
-    for (const Entry& entry :
-         log_.between({kTopic<Badges>, self.id}, {kTopic<Badges>, self.id, UINT64_MAX})) {
+    for (const Entry& entry : log_.all_by<Badges>(self.id)) {
       const Badges& batch = *entry.as<Badges>();
       const Date started = batch.started + (at.date - at.own_date);
       const Withdrawal withdrawal{closing->name(), batch.run, closed - std::min(closed, started), false};
@@ -320,7 +313,7 @@ void Doorkeeper::doubt_earlier_runs(const Moment& at) {
 
 void Doorkeeper::withdraw(const Moment& at) {
   const Member& self = mesh_.self();
-  const auto own = log_.between({kTopic<Badges>, self.id}, {kTopic<Badges>, self.id, UINT64_MAX});
+  const auto own = log_.all_by<Badges>(self.id);
   const std::vector<const Entry*> closings = closings_in_effect(log_.orders());
   std::vector<Withdrawal> owed;
   for (const Entry* closing : closings) {
@@ -354,7 +347,7 @@ void Doorkeeper::register_newcomers(const Moment& at, bool all) {
   register_at_ = at.now + kRegisterEvery;
   const PeerId& self = mesh_.self().id;
   std::vector<Fingerprint> names;
-  for (const Entry& entry : log_.between({kTopic<Badges>, self}, {kTopic<Badges>, self, UINT64_MAX})) {
+  for (const Entry& entry : log_.all_by<Badges>(self)) {
     for (const Badges::Given& given : entry.as<Badges>()->given) {
       size_t registered = 0;
       for (const BadgeBook::Badge& badge : log_.badges().badges_of(given.name)) {
@@ -366,20 +359,16 @@ void Doorkeeper::register_newcomers(const Moment& at, bool all) {
   }
   sort_unique(names);
   if (!all && at.now < started_at_ + kRegisterEvery && names.size() < Register::kMostListed) return;
-  for (size_t first = 0; first < names.size(); first += Register::kMostListed) {
-    const auto page = names | std::views::drop(first) | std::views::take(Register::kMostListed);
-    write(at.now, at.date, Register{{}, {page.begin(), page.end()}});
-  }
+  for (const auto& page : pieces_of(names, Register::kMostListed)) write(at.now, at.date, Register{{}, page});
 }
 
 void Doorkeeper::note_old_visitors(Instant now, const std::set<PeerId>& visitors) {
-  Register page;
+  std::vector<Fingerprint> names;
   for (const PeerId& id : visitors) {
     if (const Fingerprint name = veil_of(log_.key(), id); log_.badges().badges_of(name).empty())
-      page.listed.push_back(name);
-    if (page.listed.size() == Register::kMostListed) write(now, own_stay_, std::exchange(page, {}));
+      names.push_back(name);
   }
-  if (!page.listed.empty()) write(now, own_stay_, std::move(page));
+  for (const auto& page : pieces_of(names, Register::kMostListed)) write(now, own_stay_, Register{{}, page});
 }
 
 void Doorkeeper::begin_stay(const Moment& at) {

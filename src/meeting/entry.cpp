@@ -91,10 +91,7 @@ void write_term_and_body(Writer& out, const Entry& entry) {
   };
   std::visit(Overloaded{[&](const Unknown& m) { frame(m, {}); },
                         [&]<Framed T>(const T& m) {
-                          Bytes fields;
-                          Writer fields_out{fields};
-                          Packer{fields_out}(m);
-                          frame({T::kKind, T::kSection, m.slot()}, std::move(fields));
+                          frame({T::kKind, T::kSection, m.slot()}, packed(m));
                         },
                         [&](const auto& m) { Packer{out}(static_cast<uint8_t>(entry.body.index()), m); }},
              entry.body);
@@ -143,9 +140,8 @@ void read_body(Reader& in, Entry& entry) {
 }
 
 Bytes signed_part(const Entry& entry, const Key& meeting) {
-  Bytes bytes;
+  Bytes bytes = packed(meeting, entry.author, entry.stamp);
   Writer out{bytes};
-  Packer{out}(meeting, entry.author, entry.stamp);
   write_term_and_body(out, entry);
   return bytes;
 }
@@ -155,8 +151,7 @@ Bytes countersigned_part(const Entry& entry, const Key& meeting) {
 }
 
 EntryId id_of(const Entry& entry) {
-  const Fingerprint hash = entry.fingerprint();
-  const uint64_t name = Reader{hash}.u64();
+  const uint64_t name = start_of(entry.fingerprint());
   return entry.witness ? ~name : name;
 }
 
@@ -190,10 +185,7 @@ Visit Visit::read(Reader& in) {
 }
 
 Bytes Pass::signed_part(const Key& meeting, const PeerId& host_id) const {
-  Bytes bytes;
-  Writer out{bytes};
-  Packer{out}(std::string{"tidemesh 1 pass"}, meeting, host_id, who, run, host, since, name);
-  return bytes;
+  return packed(std::string{"tidemesh 1 pass"}, meeting, host_id, who, run, host, since, name);
 }
 
 void Pass::write(Writer& out) const { Packer{out}(who, run, host, since, name, signature); }
@@ -244,9 +236,8 @@ bool Badges::in_range() const {
 bool Entry::is_in_range() const {
   // What only old logs have, and what they could not.
   const bool is_old = term != 0 || as<OldLink>() || (as<Door>() && as<Door>()->mode != DoorMode::open);
-  const bool is_new = as<Closing>() || as<Roll>() || as<Amendment>() || as<Redating>() || as<Question>() ||
-                      as<VoteClosed>() || as<Rooms>() || as<Assignments>() || as<Interpreter>() ||
-                      as<Deadline>();
+  const bool is_new = is<Closing, Roll, Amendment, Redating, Question, VoteClosed, Rooms, Assignments,
+                         Interpreter, Deadline>();
   if (basis ? is_old || section() != Section::orders || basis->replaces.size() > Basis::kMostReplaced ||
                   basis->names.size() > Basis::kMostNames || basis->after_old > kLatestStamp + 1
             : is_new)
@@ -283,15 +274,11 @@ void Entry::write(Writer& out) const {
 Entry Entry::read(Reader& in) {
   Entry entry;
   Unpacker{in}(entry.author, entry.stamp);
-  if (!in.empty() && in.rest().front() == kTermFollows) {
-    in.u8();
+  if (Unpacker{in}.marks(kTermFollows, true)) {
     entry.term = in.varint();
     if (entry.term == 0) in.reject();
   }
-  if (!in.empty() && in.rest().front() == kBasisFollows) {
-    in.u8();
-    Unpacker{in}(entry.basis.emplace());
-  }
+  if (Unpacker{in}.marks(kBasisFollows, true)) Unpacker{in}(entry.basis.emplace());
   read_body(in, entry);
   Unpacker{in}(entry.signature);
   if (entry.stamp & kCountersigned) {
@@ -311,8 +298,7 @@ Section Entry::section() const {
                    [](const auto&) { return Section::orders; }},
         body);
   }
-  if (as<Signal>() || as<Ticket>() || as<OldHosting>() || as<Tally>() || as<Dating>() || as<LostRemoval>())
-    return Section::signals;
+  if (is<Signal, Ticket, OldHosting, Tally, Dating, LostRemoval>()) return Section::signals;
   if (as<Sighting>() || as<Acquaintance>()) return Section::badges;
   if (as<Visit>() || as<Departure>()) return Section::visits;
   return as<Chat>() ? Section::chat : Section::orders;
@@ -320,78 +306,29 @@ Section Entry::section() const {
 
 Subject Entry::subject() const {
   const size_t topic = body.index();
-  return std::visit(
-      Overloaded{[&](const Removal& m) {
-                   return Subject{kTopic<Certificate>, m.who};
-                 },
-                 [&](const Closing& m) { return Subject{m.is_link() ? kTopic<OldLink> : kTopic<Door>}; },
-                 [&](const Reappointment& m) {
-                   return Subject{topic, m.who};
-                 },
-                 [&](const Dismissal& m) {
-                   return Subject{topic, m.who};
-                 },
-                 [&](const Roll& m) {
-                   return Subject{topic, {}, m.closing};
-                 },
-                 [&](const Amendment& m) {
-                   return Subject{topic, {}, m.closing};
-                 },
-                 [&](const Redating& m) {
-                   return Subject{topic, {}, m.order};
-                 },
-                 [&](const VoteClosed& m) {
-                   return Subject{topic, {}, m.question};
-                 },
-                 [&](const Acquaintance&) {
-                   return Subject{topic, author, id};
-                 },
-                 [&](const Sighting&) {
-                   return Subject{topic, author, id};
-                 },
-                 [&](const Spotlight&) { return Subject{topic}; },
-                 [&](const Captioner&) { return Subject{topic}; },
-                 [&](const Rooms&) { return Subject{topic}; },
-                 [&](const Deadline&) { return Subject{topic}; },
-                 [&](const Assignments& m) {
-                   return Subject{topic, {}, m.rooms};
-                 },
-                 [&](const Interpreter& m) {
-                   return Subject{topic, m.who};
-                 },
-                 [&](const Signal& m) {
-                   return Subject{topic, author, static_cast<uint64_t>(m.kind)};
-                 },
-                 [&](const Ticket&) {
-                   return Subject{topic, author};
-                 },
-                 [&](const LostRemoval& m) {
-                   return Subject{topic, author, Reader{m.who.key}.u64() / 2};
-                 },
-                 [&](const Chat&) {
-                   return Subject{topic, author, id};
-                 },
-                 [&](const Visit& m) {
-                   return Subject{topic, author, static_cast<uint64_t>(m.run)};
-                 },
-                 [&](const Departure& m) {
-                   return Subject{topic, author, static_cast<uint64_t>(m.run)};
-                 },
-                 [&](const OldHosting& m) {
-                   return Subject{topic, author, static_cast<uint64_t>(m.pass.run)};
-                 },
-                 [&](const Unknown& m) {
-                   return Subject{topic, author, m.slot == 0 ? id : m.slot << 8 ^ m.kind};
-                 },
-                 [&](const Framed auto& m) {
-                   return Subject{topic, author, m.slot() == 0 ? id : m.slot()};
-                 },
-                 [&](const auto& m) {
-                   Subject subject{topic};
-                   if constexpr (requires { m.who; }) subject.who = m.who;
-                   return subject;
-                 }},
-      body);
+  const auto subject_of = [&]<typename M>(const M& m) -> Subject {
+    // clang-format off
+    if constexpr (Is<M, Removal>)               return {kTopic<Certificate>, m.who};
+    else if constexpr (Is<M, Closing>)          return {m.is_link() ? kTopic<OldLink> : kTopic<Door>};
+    else if constexpr (Is<M, Roll, Amendment>)  return {topic, {}, m.closing};
+    else if constexpr (Is<M, Redating>)         return {topic, {}, m.order};
+    else if constexpr (Is<M, VoteClosed>)       return {topic, {}, m.question};
+    else if constexpr (Is<M, Assignments>)      return {topic, {}, m.rooms};
+    else if constexpr (Is<M, Signal>)           return {topic, author, static_cast<uint64_t>(m.kind)};
+    else if constexpr (Is<M, Ticket>)           return {topic, author};
+    else if constexpr (Is<M, LostRemoval>)      return {topic, author, Reader{m.who.key}.u64() / 2};
+    else if constexpr (Is<M, Visit, Departure>) return {topic, author, static_cast<uint64_t>(m.run)};
+    else if constexpr (Is<M, OldHosting>)       return {topic, author, static_cast<uint64_t>(m.pass.run)};
+    else if constexpr (Is<M, Unknown>)          return {topic, author, m.slot == 0 ? id : m.slot << 8 ^ m.kind};
+    else if constexpr (Is<M, Chat, Acquaintance, Sighting>)           return {topic, author, id};
+    else if constexpr (Is<M, Spotlight, Captioner, Rooms, Deadline>)  return {topic};
+    else if constexpr (Is<M, Reappointment, Dismissal, Interpreter>)  return {topic, m.who};
+    else if constexpr (Framed<M>)               return {topic, author, m.slot() == 0 ? id : m.slot()};
+    else if constexpr (requires { m.who; })     return {topic, m.who};
+    else                                        return {topic};
+    // clang-format on
+  };
+  return std::visit(subject_of, body);
 }
 
 Founding founding_of(const Seed& organiser_key) { return {derive_key(organiser_key, "tidemesh 1 founding")}; }

@@ -111,6 +111,10 @@ struct Entry {
   const T* as() const {
     return std::get_if<T>(&body);
   }
+  template <typename... Kinds>
+  bool is() const {
+    return holds_any<Kinds...>(body);
+  }
 };
 
 // The organiser's key decides the meeting's secret, so a link need not carry it.

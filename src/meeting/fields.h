@@ -12,8 +12,8 @@
 // and lists are led by their length. Only the last field of a frame can be optional.
 namespace tidemesh::meeting {
 
-template <typename M, typename Type>
-concept Is = std::same_as<std::remove_const_t<M>, Type>;
+template <typename M, typename... Types>
+concept Is = (std::same_as<std::remove_const_t<M>, Types> || ...);
 
 // For hashes, which a varint would only lengthen.
 template <typename Number>
@@ -28,6 +28,11 @@ class Packer {
   explicit Packer(Writer& out) : out_(out) {}
   void operator()(const auto&... values) { (put(values), ...); }
   void require(bool) {}
+  // For a field that takes no bytes unless it `is_there`, and then follows its mark. True if it follows.
+  bool marks(uint8_t mark, bool is_there) {
+    if (is_there) out_.u8(mark);
+    return is_there;
+  }
 
  private:
   template <typename T>
@@ -76,12 +81,25 @@ class Packer {
   Writer& out_;
 };
 
+Bytes packed(const auto&... values) {
+  Bytes bytes;
+  Writer out{bytes};
+  Packer{out}(values...);
+  return bytes;
+}
+
 class Unpacker {
  public:
   explicit Unpacker(Reader& in) : in_(in) {}
   void operator()(auto&&... values) { (get(values), ...); }
   void require(bool condition) {
     if (!condition) in_.reject();
+  }
+  bool marks(uint8_t mark, bool /*is_there*/) {
+    if (in_.empty() || in_.rest().front() != mark) return false;
+    in_.u8();
+    require(!in_.empty());
+    return true;
   }
 
  private:

@@ -14,6 +14,8 @@ namespace tidemesh::meeting {
 template <typename Value>
 class FingerprintMap {
  public:
+  using key_type = Fingerprint;
+  using mapped_type = Value;
   using Item = std::pair<Fingerprint, Value>;
 
   auto begin() const { return items_.begin(); }

@@ -168,17 +168,12 @@ void Freshness::remember_hashes() {
   }
 }
 
-Difference* Freshness::difference(Peer peer, Section section) {
-  const auto found = differences_.find({peer, section});
-  return found == differences_.end() ? nullptr : &found->second;
-}
-
 void Freshness::note_it_lacks(Peer peer, const Entry& entry) {
-  if (Difference* known = difference(peer, entry.section())) known->note_it_lacks(entry.id);
+  if (Difference* known = find_in(differences_, {peer, entry.section()})) known->note_it_lacks(entry.id);
 }
 
 void Freshness::note_declined(Peer from, const Entry& entry) {
-  Difference* known = difference(from, entry.section());
+  Difference* known = find_in(differences_, {from, entry.section()});
   if (known && !log_.by_id(entry.section()).contains(entry.id)) known->note_declined(entry.id);
 }
 

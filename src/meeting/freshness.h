@@ -72,7 +72,6 @@ class Freshness {
  private:
   const CatchUp& catch_up(Section section) const;
   CatchUp& catch_up(Section section);
-  Difference* difference(Peer peer, Section section);
   void resume(Instant now);
   void review_search(Instant now);
   void remember_hashes();

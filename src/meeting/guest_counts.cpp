@@ -24,16 +24,12 @@ void CountSpreader::handle(Instant now, Peer from, const GuestCounts& message) {
     // A batch that has come already may be stuck on its way to others.
     if (!is_own && note(now, count)) (message.is_news ? untold_ : answered_).insert(count.host);
   }
-  if (!message.counts.empty() || !answering_.has(now)) return;
-  answering_.spend(now, kCountsAnswerCost);
-  send(from, quiet_.counts(), false);
+  if (message.counts.empty() && afford(answering_, now, kCountsAnswerCost))
+    send(from, quiet_.counts(), false);
 }
 
 bool CountSpreader::note(Instant now, const GuestCounts::Count& count) {
-  const auto known = heard_.find(count.host);
-  if (count.batch <= (known == heard_.end() ? 0 : known->second.count.batch) ||
-      by_age_.size() == kMostHearsay)
-    return false;
+  if (count.batch <= peek(heard_, count.host).count.batch || by_age_.size() == kMostHearsay) return false;
   heard_[count.host] = {count, now};
   by_age_.emplace_back(now, count.host);
   quiet_.set_hearsay(count);
@@ -86,11 +82,8 @@ void CountSpreader::tick(Instant now, bool lacks_batches) {
 }
 
 void CountSpreader::send(Peer to, std::span<const GuestCounts::Count> counts, bool is_news) {
-  while (!counts.empty()) {
-    const auto some = counts.first(std::min(counts.size(), GuestCounts::kMost));
-    outbox_.send(to, GuestCounts{{some.begin(), some.end()}, is_news}, Outbox::Priority::news);
-    counts = counts.subspan(some.size());
-  }
+  for (const auto& some : pieces_of(counts, GuestCounts::kMost))
+    outbox_.send(to, GuestCounts{some, is_news}, Outbox::Priority::news);
 }
 
 }  // namespace tidemesh::meeting

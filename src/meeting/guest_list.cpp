@@ -73,7 +73,7 @@ GuestList list_guests(const Log& log, const Mesh& mesh, std::span<const Hosting*
 
 bool may_depend_on(const GuestList& list, const Log& log, const Member& member) {
   return list.keys_named.contains(member.id) || list.runs_named.contains(member.run) ||
-         !log.between({kTopic<Hosting>, member.id}, {kTopic<Hosting>, member.id, UINT64_MAX}).empty();
+         !log.all_by<Hosting>(member.id).empty();
 }
 
 bool is_same_guest(const GuestMember& a, const GuestMember& b) {

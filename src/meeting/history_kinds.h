@@ -40,13 +40,8 @@ struct Attachment {
 
   std::optional<FileId> file;
 
-  void write(Writer& out) const {
-    if (file) Packer{out}(kMark, *file);
-  }
-  static Attachment read(Reader& in) {
-    if (in.empty() || in.rest().front() != kMark) return {};
-    in.u8();
-    return {FileId::read(in)};
+  static void fields(auto& code, auto& m) {
+    if (code.marks(kMark, m.file.has_value())) code(m.file);
   }
 };
 // Other messages that its author had seen, and that might yet move behind the last. With none it takes no
@@ -61,15 +56,8 @@ struct AlsoAfter {
   static size_t room_beside(const std::string& text) {
     return std::min(kMost, 1 + (kMaxChatBytes - text.size()) / sizeof(EntryId));
   }
-  void write(Writer& out) const {
-    if (!messages.empty()) Packer{out}(kMark, messages);
-  }
-  static AlsoAfter read(Reader& in) {
-    AlsoAfter named;
-    if (in.empty() || in.rest().front() != kMark) return named;
-    in.u8();
-    Unpacker{in}(named.messages);
-    return named;
+  static void fields(auto& code, auto& m) {
+    if (code.marks(kMark, !m.messages.empty())) code(m.messages);
   }
 };
 inline bool is_file_name(const std::string& text) {

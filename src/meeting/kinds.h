@@ -2,6 +2,7 @@
 
 #include <string>
 
+#include "meeting/containers.h"
 #include "wire/keys.h"
 
 // What all kinds of entry are made of.
@@ -15,6 +16,10 @@ inline constexpr Stamp kLatestStamp = uint64_t{1} << 52;
 inline constexpr Date kLatestDate = 253'402'300'799'000;  // the end of the year 9999
 inline constexpr Date kHour = 3'600'000;
 inline constexpr Date kDay = 24 * kHour;
+// Between nodes that each go by the members' date. A reading of that is as old as its letter, which can wait
+// some seconds on a thin line.
+inline constexpr Date kDatesDifferBy = 5000;
+inline Date apart(Date a, Date b) { return std::max(a, b) - std::min(a, b); }
 
 // The start of an entry's hash.
 using EntryId = uint64_t;

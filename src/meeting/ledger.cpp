@@ -1,7 +1,5 @@
 #include "meeting/ledger.h"
 
-#include <ranges>
-
 #include "base/algorithms.h"
 
 namespace tidemesh::meeting {
@@ -25,9 +23,7 @@ size_t kept_by_stamp(const Entry& order) {
   return order.subject().topic == kTopic<Certificate> ? kAdmissionsKeptByStamp : kKeptByStamp;
 }
 
-bool is_annex(const Entry& order) {
-  return order.as<Roll>() || order.as<Amendment>() || order.as<Redating>() || order.as<Assignments>();
-}
+bool is_annex(const Entry& order) { return order.is<Roll, Amendment, Redating, Assignments>(); }
 
 // The order that it goes with, or zero.
 EntryId annexed_to(const Entry& order) { return is_annex(order) ? order.subject().which : 0; }
@@ -51,11 +47,10 @@ uint64_t page_of(const Entry& order, const Fingerprint& name) {
 // Each comes after the order that it goes with. Or which are kept would depend on which came first.
 // The record rests on votes and captioners even when they are void, so no other order may take their room.
 std::pair<int, EntryId> rank_if_lapsed(const Entry& order) {
-  if (order.as<Question>() || order.as<VoteClosed>() || order.as<Captioner>()) return {-1, order.name()};
+  if (order.is<Question, VoteClosed, Captioner>()) return {-1, order.name()};
   if (order.as<Redating>()) return {4, order.name()};
   // These are many, and matter for a moment. A closed vote names the admissions of its voters.
-  if (order.as<Mute>() || order.as<LowerHand>() || order.as<CameraOrder>() || order.as<Spotlight>())
-    return {3, order.name()};
+  if (order.is<Mute, LowerHand, CameraOrder, Spotlight>()) return {3, order.name()};
   return {order.as<Certificate>() ? 2 : is_annex(order), order.name()};
 }
 
@@ -101,9 +96,8 @@ bool Ledger::has_room_for(const Entry& order) const {
   // There is always room to dismiss the chair who has used it all.
   if (Chairs::is_about(order) || order.witness) return true;
   if (order.as<Certificate>()) return certificates_ < kMostCertificates;
-  const auto signer = signers_.find(order.author);
-  return signer == signers_.end() ||
-         signer->second.orders.size() - signer->second.certificates < kMostOfOneChair;
+  const Signer& signer = peek(signers_, order.author);
+  return signer.orders.size() - signer.certificates < kMostOfOneChair;
 }
 
 bool Ledger::is_spent(const Entry& order) const {
@@ -121,15 +115,12 @@ bool Ledger::is_spent(const Entry& order) const {
 }
 
 std::vector<const Ledger::Order*> Ledger::outranking(const Entry& order) const {
-  std::vector<const Order*> later;
-  const Matter* matter = goes_by_stamp(order) && have_rivals(order) ? matter_of(order.subject()) : nullptr;
-  if (!matter) return later;
-  std::ranges::copy_if(matter->by_stamp, std::back_inserter(later), [&](const Order* each) {
+  if (!goes_by_stamp(order) || !have_rivals(order)) return {};
+  return filtered(peek(matters_, order.subject()).by_stamp, [&](const Order* each) {
     const Entry& other = *each->entry;
     return each->counts && other.author == order.author && other.body.index() == order.body.index() &&
            is_stop(other) == is_stop(order) && is_same_page(other, order) && other.order() > order.order();
   });
-  return later;
 }
 
 bool Ledger::keeps_annex(const Entry& order) const {
@@ -141,8 +132,7 @@ bool Ledger::keeps_annex(const Entry& order) const {
 }
 
 bool Ledger::has_whole_roll(const Entry& closing) const {
-  const Annex* annex = annex_of(closing);
-  return annex && !annex->pages.empty() && annex->pages.size() >= closing.as<Closing>()->pages;
+  return annex_of(closing).pages.size() >= std::max<uint64_t>(closing.as<Closing>()->pages, 1);
 }
 
 bool Ledger::awaits_pages(const Entry& closing) const {
@@ -173,15 +163,12 @@ std::vector<const Entry*> Ledger::continued_by(const Entry& closing) const {
 
 // A review of all that chair's orders for each of thousands of pages would stop the node.
 bool Ledger::changes_nothing(const Dismissal& page) const {
-  if (!signers_.contains(page.who)) return true;
-  const auto& by_page = signers_.at(page.who).by_page;
+  const auto& by_page = peek(signers_, page.who).by_page;
   const auto stands = [&](EntryId name) {
     const Order& order = orders_.at(name);
     return order.counts && chairs_.force_of(*order.entry, order.name) == Chairs::Force::full;
   };
-  const auto all_stand = [&](uint64_t place) {
-    return !by_page.contains(place) || std::ranges::all_of(by_page.at(place), stands);
-  };
+  const auto all_stand = [&](uint64_t place) { return std::ranges::all_of(peek(by_page, place), stands); };
   for (uint64_t place = page.roll.page; place < RollPage::kMostPages; place += page.roll.pages) {
     if (!all_stand(place)) return false;
   }
@@ -385,31 +372,6 @@ void Ledger::drop(EntryId name, Change& change) {
   change.dropped.push_back(&entry);
 }
 
-const Ledger::Matter* Ledger::matter_of(const Subject& subject) const {
-  const auto found = matters_.find(subject);
-  return found == matters_.end() ? nullptr : &found->second;
-}
-
-const Ledger::Annex* Ledger::annex_of(const Entry& order) const {
-  const auto found = annexes_.find(order.name());
-  return found == annexes_.end() ? nullptr : &found->second;
-}
-
-const Entry* Ledger::find(EntryId name) const {
-  const auto found = orders_.find(name);
-  return found == orders_.end() ? nullptr : found->second.entry;
-}
-
-bool Ledger::counts(const Entry& order) const {
-  const auto found = orders_.find(order.name());
-  return found != orders_.end() && found->second.counts;
-}
-
-std::span<const Entry* const> Ledger::live(const Subject& subject) const {
-  const Matter* matter = matter_of(subject);
-  return matter ? std::span<const Entry* const>{matter->live} : std::span<const Entry* const>{};
-}
-
 bool Ledger::are_crossed(const Subject& subject) const {
   const auto orders = live(subject);
   return std::ranges::any_of(orders,
@@ -417,25 +379,21 @@ bool Ledger::are_crossed(const Subject& subject) const {
 }
 
 bool Ledger::is_replaced(const Subject& subject, const Entry& order) const {
-  const Matter* matter = matter_of(subject);
-  return matter &&
-         (matter->replaced.contains(order.name()) || (!order.basis && order.stamp < matter->after_old));
+  const Matter& matter = peek(matters_, subject);
+  return matter.replaced.contains(order.name()) || (!order.basis && order.stamp < matter.after_old);
 }
 
 std::vector<const Entry*> Ledger::counting(const Subject& subject) const {
   std::vector<const Entry*> orders;
-  if (const Matter* matter = matter_of(subject)) {
-    for (const Order* order : matter->all) {
-      if (order->counts) orders.push_back(order->entry);
-    }
+  for (const Order* order : peek(matters_, subject).all) {
+    if (order->counts) orders.push_back(order->entry);
   }
   return orders;
 }
 
 std::vector<const Entry*> Ledger::all_on(const Subject& subject) const {
   std::vector<const Entry*> orders;
-  if (const Matter* matter = matter_of(subject))
-    std::ranges::transform(matter->all, std::back_inserter(orders), &Order::entry);
+  std::ranges::transform(peek(matters_, subject).all, std::back_inserter(orders), &Order::entry);
   return orders;
 }
 
@@ -460,8 +418,7 @@ std::vector<const Entry*> Ledger::chain_on(const Subject& subject) const {
 
 std::vector<const Entry*> Ledger::standing_orders_of(const PeerId& chair) const {
   std::vector<const Entry*> orders;
-  if (!signers_.contains(chair)) return orders;
-  for (const EntryId name : signers_.at(chair).orders) {
+  for (const EntryId name : peek(signers_, chair).orders) {
     if (orders_.at(name).counts) orders.push_back(find(name));
   }
   return orders;
@@ -469,16 +426,20 @@ std::vector<const Entry*> Ledger::standing_orders_of(const PeerId& chair) const 
 
 std::vector<const Entry*> Ledger::void_orders_of(const PeerId& chair) const {
   std::vector<const Entry*> orders;
-  if (!signers_.contains(chair)) return orders;
-  for (const auto& [place, name] : signers_.at(chair).lapsed) orders.push_back(find(name));
+  for (const auto& [place, name] : peek(signers_, chair).lapsed) orders.push_back(find(name));
+  return orders;
+}
+
+std::vector<const Entry*> Ledger::void_orders() const {
+  std::vector<const Entry*> orders;
+  for (const PeerId& chair : chairs_.all())
+    std::ranges::copy(void_orders_of(chair), std::back_inserter(orders));
   return orders;
 }
 
 const Entry* Ledger::latest_old(const Subject& subject, const Fingerprint& name, Stamp end) const {
-  const Matter* matter = matter_of(subject);
-  if (!matter) return nullptr;
   const Entry* latest = nullptr;
-  for (const Order* order : matter->by_stamp) {
+  for (const Order* order : peek(matters_, subject).by_stamp) {
     const Entry& entry = *order->entry;
     const RollPage* roll = roll_of(entry.body);
     if (order->counts && entry.stamp < end && (!roll || RollPage::page_of(name, roll->pages) == roll->page) &&
@@ -489,16 +450,14 @@ const Entry* Ledger::latest_old(const Subject& subject, const Fingerprint& name,
 }
 
 Basis Ledger::basis_for(const Subject& subject) const {
-  Basis basis;
-  const Matter* matter = matter_of(subject);
-  if (!matter) return basis;
-  basis.after_old = matter->after_old;
+  const Matter& matter = peek(matters_, subject);
+  Basis basis{.after_old = matter.after_old};
   std::vector<const Order*> named;
-  for (const Order* order : matter->all) {
+  for (const Order* order : matter.all) {
     if (order->entry->basis) named.push_back(order);
     if (!order->entry->basis) basis.after_old = std::max(basis.after_old, order->entry->stamp + 1);
   }
-  const auto is_open = [&](const Order* order) { return !matter->replaced.contains(order->entry->name()); };
+  const auto is_open = [&](const Order* order) { return !matter.replaced.contains(order->entry->name()); };
   std::ranges::sort(named, std::greater{}, [&](const Order* order) {
     return std::tuple{is_open(order) && order->counts, is_open(order), order->entry->order()};
   });
@@ -509,27 +468,14 @@ Basis Ledger::basis_for(const Subject& subject) const {
 }
 
 const Entry* Ledger::page_for(const Entry& closing, const Fingerprint& name) const {
-  const Annex* annex = annex_of(closing);
-  if (!annex) return nullptr;
-  const auto page = annex->pages.lower_bound(name);
-  return page != annex->pages.end() && page->second->as<Roll>()->first <= name ? page->second : nullptr;
+  const auto& pages = annex_of(closing).pages;
+  const auto page = pages.lower_bound(name);
+  return page != pages.end() && page->second->as<Roll>()->first <= name ? page->second : nullptr;
 }
 
 std::vector<const Entry*> Ledger::pages_of(const Entry& closing) const {
-  std::vector<const Entry*> pages;
-  if (const Annex* annex = annex_of(closing))
-    std::ranges::copy(annex->pages | std::views::values, std::back_inserter(pages));
-  return pages;
-}
-
-std::span<const Entry* const> Ledger::amendments_of(const Entry& closing) const {
-  const Annex* annex = annex_of(closing);
-  return annex ? std::span<const Entry* const>{annex->amendments} : std::span<const Entry* const>{};
-}
-
-const Entry* Ledger::redating_of(const Entry& order) const {
-  const Annex* annex = annex_of(order);
-  return annex ? annex->redating : nullptr;
+  const auto pages = annex_of(closing).pages | std::views::values;
+  return {pages.begin(), pages.end()};
 }
 
 Date Ledger::date_of(const Entry& order) const {

@@ -1,5 +1,6 @@
 #pragma once
 
+#include <ranges>
 #include <span>
 
 #include "meeting/chairs.h"
@@ -34,10 +35,10 @@ class Ledger {
   Change add(const Entry& order);
 
   // Whether it counts or not. Null if it is not held.
-  const Entry* find(EntryId name) const;
-  bool counts(const Entry& order) const;
+  const Entry* find(EntryId name) const { return peek(orders_, name).entry; }
+  bool counts(const Entry& order) const { return peek(orders_, order.name()).counts; }
   // The one that holds comes first. Of old orders only the latest is live.
-  std::span<const Entry* const> live(const Subject& subject) const;
+  std::span<const Entry* const> live(const Subject& subject) const { return peek(matters_, subject).live; }
   bool are_crossed(const Subject& subject) const;
   const std::set<Subject>& contested() const { return contested_; }  // those with several live orders
   // An order on that subject has replaced this one, which may be on another.
@@ -51,6 +52,7 @@ class Ledger {
   // All that a chair has signed and that count, or that are void.
   std::vector<const Entry*> standing_orders_of(const PeerId& chair) const;
   std::vector<const Entry*> void_orders_of(const PeerId& chair) const;
+  std::vector<const Entry*> void_orders() const;
   // Some chair has so many void questions and closes that not all are kept.
   bool drops_votes() const;
   // The latest old order that counts, is stamped before `end`, and speaks for that veiled name if it has a
@@ -68,8 +70,19 @@ class Ledger {
   bool keeps_annex(const Entry& order) const;
   // Some pages of its roll are missing, and no chair has said that they are lost.
   bool awaits_pages(const Entry& closing) const;
-  std::span<const Entry* const> amendments_of(const Entry& closing) const;
-  const Entry* redating_of(const Entry& order) const;
+  std::span<const Entry* const> amendments_of(const Entry& closing) const {
+    return annex_of(closing).amendments;
+  }
+  // Of all the pages of its roll that are here, and of all its amendments.
+  auto rows_of(const Entry& closing) const {
+    const auto rows = [](const Entry* page) { return std::span{page->as<Roll>()->rows}; };
+    return pages_of(closing) | std::views::transform(rows) | std::views::join;
+  }
+  auto late_rows_of(const Entry& closing) const {
+    const auto rows = [](const Entry* amendment) { return std::span{amendment->as<Amendment>()->late}; };
+    return amendments_of(closing) | std::views::transform(rows) | std::views::join;
+  }
+  const Entry* redating_of(const Entry& order) const { return annex_of(order).redating; }
   Date date_of(const Entry& order) const;
 
  private:
@@ -99,8 +112,7 @@ class Ledger {
     size_t certificates = 0;
   };
 
-  const Matter* matter_of(const Subject& subject) const;
-  const Annex* annex_of(const Entry& order) const;
+  const Annex& annex_of(const Entry& order) const { return peek(annexes_, order.name()); }
   void enter(const Order& order);
   void replace(const Subject& subject, Matter& matter, const Entry& by);
   void rank(const Subject& subject, Matter& matter);

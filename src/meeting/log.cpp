@@ -12,7 +12,7 @@ constexpr std::array<size_t, 4> kCapacity{16'384, 6144, 6144, 8192};
 
 Bound bound_of(const Entry& entry) {
   if (entry.section() == Section::signals) return of_signals;
-  if (entry.as<Register>() || entry.as<Sighting>() || entry.as<Acquaintance>()) return of_registers;
+  if (entry.is<Register, Sighting, Acquaintance>()) return of_registers;
   return entry.as<Goodbye>() ? of_goodbyes : of_badges;
 }
 
@@ -28,8 +28,7 @@ Log::Log(const Seed& meeting_secret, IsThere is_there)
 
 Log::Verdict Log::weigh(const Entry& entry) const {
   const Section section = entry.section();
-  if (!contains(kLogSections, section) || entry.as<Tally>() || entry.as<Dating>() ||
-      entry.as<PrivateWord>() || entry.as<WordReceipt>())
+  if (!contains(kLogSections, section) || entry.is<Tally, Dating, PrivateWord, WordReceipt>())
     return Verdict::refused;
   if (by_id(section).contains(entry.id)) return Verdict::stale;
   if (section == Section::orders)
@@ -161,11 +160,6 @@ Retention::Spares Log::spares() const {
   };
 }
 
-const Entry* Log::find(const Subject& subject) const {
-  const auto found = current_.find(subject);
-  return found == current_.end() ? nullptr : found->second;
-}
-
 std::optional<PeerId> Log::organiser() const {
   const Entry* founding = orders_.chairs().founding();
   return founding ? std::optional{founding->author} : std::nullopt;
@@ -236,8 +230,8 @@ void Log::confirm_saved(uint64_t version, bool orders_only) {
 
 bool Log::is_saved(Section section, EntryId id) const {
   const uint64_t through = section == Section::orders ? orders_saved_through_ : saved_through_;
-  const auto found = shelf(section).held.find(id);
-  return found != shelf(section).held.end() && found->second.version <= through;
+  const Held* held = find_in(shelf(section).held, id);
+  return held != nullptr && held->version <= through;
 }
 
 }  // namespace tidemesh::meeting

@@ -38,7 +38,7 @@ class Log {
   void tidy();
 
   // The order that holds on that subject, or else the latest entry on it.
-  const Entry* find(const Subject& subject) const;
+  const Entry* find(const Subject& subject) const { return peek(current_, subject); }
   template <typename T>
   const T* find(const PeerId& who = {}, uint64_t which = 0) const {
     const Entry* entry = find({kTopic<T>, who, which});
@@ -52,6 +52,10 @@ class Log {
   template <typename T>
   auto all() const {
     return between({kTopic<T>}, {kTopic<T> + 1});
+  }
+  template <typename T>
+  auto all_by(const PeerId& author) const {
+    return between({kTopic<T>, author}, {kTopic<T>, author, UINT64_MAX});
   }
   const Ledger& orders() const { return orders_; }
   const BadgeBook& badges() const { return badges_; }

@@ -335,7 +335,7 @@ class Meeting {
   Chair chair_;
   Countersigner countersigner_;
   Amender amender_;
-  Allowance captioning_;
+  RateLimit captioning_{20, 200ms};  // within what others push on: see PushBudget
   audience::Placement placement_;
   Instant rooms_open_at_ = kLongAgo;
   EntryId recall_known_ = 0;  // the order on rooms under which the user last wrote

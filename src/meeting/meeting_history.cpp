@@ -41,9 +41,7 @@ void Meeting::review_hidden() {
   // That takes a pass over all authors, so in a large meeting it waits for the roll call.
   if (mesh_.heads() <= kLargeMeeting) history_.review_accounts();
   if (hidden_.empty() && !log_.hides_anybody()) return;
-  std::vector<PeerId> hidden;
-  std::ranges::copy_if(authors, std::back_inserter(hidden),
-                       [&](const PeerId& id) { return log_.is_hidden(id); });
+  std::vector<PeerId> hidden = filtered(authors, [&](const PeerId& id) { return log_.is_hidden(id); });
   for (const Entry* order : log_.orders().all_on({kTopic<Captioner>})) {
     const PeerId& who = order->as<Captioner>()->who;
     if (log_.is_hidden(who) && std::ranges::find(hidden, who) == hidden.end()) hidden.push_back(who);

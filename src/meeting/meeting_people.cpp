@@ -132,9 +132,8 @@ void Meeting::tell_of_own_guests(Instant now) {
 }
 
 Result<> Meeting::submit(Instant now, Entry entry) {
-  const bool is_caption = entry.as<Caption>() || entry.as<CaptionDraft>();
-  if (!entry.as<Post>() && !entry.as<Signal>() && !entry.as<Ticket>() && !entry.as<Goodbye>() &&
-      !entry.as<Ballot>() && !is_caption && !entry.as<RoomChoice>() && !entry.as<LanguageChoice>() &&
+  const bool is_caption = entry.is<Caption, CaptionDraft>();
+  if (!entry.is<Post, Signal, Ticket, Goodbye, Ballot, RoomChoice, LanguageChoice>() && !is_caption &&
       !PrivateWords::carries(entry))
     return fail("a guest cannot say that");
   if (is_caption) {

@@ -92,11 +92,9 @@ RoomsView Meeting::rooms_for(const PeerId& viewer) const {
 }
 
 std::vector<PeerId> Meeting::recorders_of(const PeerId& person) const {
-  std::vector<PeerId> recorders = roster_.recorders();
-  std::erase_if(recorders, [&](const PeerId& each) {
-    return placement_.company_of(each) != placement_.company_of(person) && !placement_.hears(each, person);
+  return filtered(roster_.recorders(), [&](const PeerId& each) {
+    return placement_.company_of(each) == placement_.company_of(person) || placement_.hears(each, person);
   });
-  return recorders;
 }
 
 // The spotlight is theirs only if they can see it.

@@ -48,12 +48,7 @@ requires(!Is<M, Range>) void fields(Coder& code, M& m) {
   if constexpr (Is<M, Listing>) code(m.is_reply);
 }
 
-Bytes encode(const Message& message) {
-  Bytes bytes;
-  Writer out{bytes};
-  Packer{out}(message);
-  return bytes;
-}
+Bytes encode(const Message& message) { return packed(message); }
 
 std::optional<Message> decode(Reader& in) {
   Message message;

@@ -48,11 +48,9 @@ bool OrderCustody::is_shown(EntryId order) const {
 }
 
 std::vector<Peer> OrderCustody::holders_of(EntryId order) const {
-  std::vector<Peer> holders;
-  std::ranges::copy_if(mesh_.members(), std::back_inserter(holders), [&](Peer peer) {
+  return filtered(mesh_.members(), [&](Peer peer) {
     return custody_.has_receipt(order, peer) && custody_.keeps_orders(peer);
   });
-  return holders;
 }
 
 // Nobody gives a receipt for an order that has been replaced. It is as safe as what took its place.

@@ -23,12 +23,6 @@ constexpr Duration kPatience = 15s;
 
 }  // namespace
 
-const Parting::Word& Parting::word_of(Peer peer) const {
-  static const Word kNone;
-  const auto found = words_.find(peer);
-  return found == words_.end() ? kNone : found->second;
-}
-
 void Parting::note(Instant now, Peer from, const Summary& theirs) {
   Word& word = words_[from];
   const uint64_t count = theirs.holdings[0].entries;

@@ -37,7 +37,7 @@ class Parting {
     Instant asked_at = kLongAgo;
   };
 
-  const Word& word_of(Peer peer) const;
+  const Word& word_of(Peer peer) const { return peek(words_, peer); }
   bool has_them(Peer peer) const { return word_of(peer).orders == orders_; }
   bool may_lack_them(Peer peer) const;
 

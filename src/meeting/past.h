@@ -8,8 +8,6 @@
 // whatever any clock says. Dates decide only for the rest.
 namespace tidemesh::meeting {
 
-// Between nodes that each go by the members' date.
-inline constexpr Date kDatesDifferBy = 5000;
 // An order takes a second to spread, and the members' dates can be 5 s apart.
 inline constexpr Date kRemovalTakes = 7000;
 

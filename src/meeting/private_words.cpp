@@ -8,8 +8,6 @@ namespace {
 
 // Gossip takes up to half a second each way among 600.
 constexpr Duration kWordRetryGap = 2s;
-constexpr Duration kWordSpacing = 1s;
-constexpr int kWordBurst = 8;
 constexpr Duration kPassingLasts = 5s;
 constexpr size_t kMostWordsSeen = 16'384;
 constexpr size_t kMostWordLines = 1000;
@@ -18,11 +16,7 @@ constexpr size_t kMostWordLines = 1000;
 
 void PrivateWords::handle(Instant now, Date today, std::optional<Peer> from, const Entry& entry) {
   if (seen_.contains(entry.id) || !hooks_.may_serve() || log_.is_removed(entry.author)) return;
-  if (from) {
-    Allowance& work = checking_[*from];
-    if (mesh_.is_outsider(*from) || !work.has(now)) return;
-    work.spend(now, kSignatureCost);
-  }
+  if (from && (mesh_.is_outsider(*from) || !afford(checking_[*from], now, kSignatureCost))) return;
   if (!entry.is_authentic(log_.key()) || !pushes_.spend(now, entry.author)) return;
   pass_on(now, from, entry);
   if (const auto* word = entry.as<PrivateWord>()) take(now, today, entry, *word);
@@ -93,8 +87,7 @@ Result<uint64_t> PrivateWords::send(Instant now, Date today, std::vector<PeerId>
     return fail("a private word may have {} bytes, not {}", PrivateWord::kMostBytes, text.size());
   if (text.find_first_not_of(" \n") == text.npos) return fail("the message is empty");
   if (!is_plain_text(text, true)) return fail("a message must be plain text, with no control characters");
-  if (!writing_.has(now)) return fail("you are sending too fast; wait a moment");
-  writing_.spend(now, kWordSpacing, (kWordBurst - 1) * kWordSpacing);
+  if (!writing_.take(now)) return fail("you are sending too fast; wait a moment");
   to.resize(std::min(to.size(), PrivateWord::kMostReaders));
   const Member& self = mesh_.self();
   const PrivateWord word{

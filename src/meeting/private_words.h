@@ -47,7 +47,7 @@ class PrivateWords {
   PrivateWords(const Log& log, Mesh& mesh, Outbox& outbox, Hooks hooks)
       : log_(log), mesh_(mesh), outbox_(outbox), hooks_(std::move(hooks)) {}
 
-  static bool carries(const Entry& entry) { return entry.as<PrivateWord>() || entry.as<WordReceipt>(); }
+  static bool carries(const Entry& entry) { return entry.is<PrivateWord, WordReceipt>(); }
   // `from` is nothing for a guest's.
   void handle(Instant now, Date today, std::optional<Peer> from, const Entry& entry);
   // Returns its id.
@@ -82,7 +82,7 @@ class PrivateWords {
   std::deque<EntryId> seen_in_order_;
   PushBudget pushes_;
   std::map<Peer, Allowance> checking_;
-  Allowance writing_;
+  RateLimit writing_{8, 1s};
   std::deque<Line> lines_;
   std::map<uint64_t, Try> tries_;
   std::deque<Passing> passing_;

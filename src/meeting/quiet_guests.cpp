@@ -2,6 +2,8 @@
 
 #include <ranges>
 
+#include "meeting/spreading.h"
+
 namespace tidemesh::meeting {
 
 const QuietGuests::Claim& QuietGuests::Guest::latest() const {
@@ -11,8 +13,8 @@ const QuietGuests::Claim& QuietGuests::Guest::latest() const {
 }
 
 const GuestMember* QuietGuests::find(const PeerId& id) const {
-  const auto guest = guests_.find(id);
-  return guest != guests_.end() && guest->second.place ? &listed_[*guest->second.place] : nullptr;
+  const std::optional<size_t> place = peek(guests_, id).place;
+  return place ? &listed_[*place] : nullptr;
 }
 
 bool QuietGuests::has_later_pass_than(const Pass& pass) const {
@@ -56,8 +58,7 @@ void QuietGuests::set_hearsay(const GuestCounts::Count& count) {
 }
 
 bool QuietGuests::rests_on_hearsay(RunTag host) const {
-  const auto tally = tallies_.find(host);
-  return tally != tallies_.end() && tally->second.hearsay.batch > tally->second.told.batch;
+  return peek(tallies_, host).hearsay.batch > peek(tallies_, host).told.batch;
 }
 
 std::vector<GuestCounts::Count> QuietGuests::counts() const {
@@ -76,11 +77,9 @@ void QuietGuests::follow_batches(Instant now) {
   const std::span<const RunTag> news = all.subspan(std::exchange(batches_followed_, all.size()));
   hosts_with_news_.insert(news.begin(), news.end());
   std::erase_if(hosts_with_news_, [&](RunTag host) {
-    const size_t seats = hosts_.contains(host) ? hosts_.at(host).guests.size() : 0;
-    if (seats > kFewSeats) {
-      if (!reviewing_.has(now)) return false;
-      reviewing_.spend(now, static_cast<int64_t>(seats) * kRestPerSeat);
-    }
+    const size_t seats = peek(hosts_, host).guests.size();
+    if (seats > kFewSeats && !afford(reviewing_, now, static_cast<int64_t>(seats) * kRestPerSeat))
+      return false;
     review_host(host);
     return true;
   });

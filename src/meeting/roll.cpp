@@ -27,7 +27,7 @@ Fingerprint veil_of(const Key& meeting, const Fingerprint& name) {
   return veil;
 }
 
-uint64_t RollPage::page_of(const Fingerprint& member, uint64_t pages) { return Reader{member}.u64() % pages; }
+uint64_t RollPage::page_of(const Fingerprint& member, uint64_t pages) { return start_of(member) % pages; }
 
 bool RollPage::in_range() const {
   return std::has_single_bit(pages) && pages <= kMostPages && page < pages && listed.size() <= kMostListed;

@@ -7,6 +7,7 @@ namespace tidemesh::meeting {
 // The first half of a member's key, or a hash of an entry.
 using Fingerprint = std::array<uint8_t, 16>;
 Fingerprint fingerprint_of(const PeerId& id);
+inline uint64_t start_of(const Fingerprint& name) { return Reader{name}.u64(); }
 
 // What stands for that name on the rolls of one meeting. Among up to 512 pages it falls on the same. It is
 // the same on every roll, so that one roll can take over the names of another without knowing them.

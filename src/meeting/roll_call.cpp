@@ -30,15 +30,11 @@ BadgeBook::Names on_earlier_rolls(const Log& log, const Subject& subject) {
     if (!planted.contains(name)) names[name] = true;
   };
   for (const Entry* closing : orders.live(subject)) {
-    for (const Entry* page : orders.pages_of(*closing)) {
-      for (const RollRow& row : page->as<Roll>()->rows) {
-        if (row.in > row.over) add(row.name);
-      }
+    for (const RollRow& row : orders.rows_of(*closing)) {
+      if (row.in > row.over) add(row.name);
     }
-    for (const Entry* amendment : orders.amendments_of(*closing)) {
-      for (const Amendment::Late& late : amendment->as<Amendment>()->late) {
-        if (late.row.in > late.row.over) add(late.row.name);
-      }
+    for (const Amendment::Late& late : orders.late_rows_of(*closing)) {
+      if (late.row.in > late.row.over) add(late.row.name);
     }
     for (const Entry* old : closing->basis ? std::vector<const Entry*>{} : orders.counting(subject)) {
       RollPage page = old->basis ? RollPage{} : *roll_of(old->body);
@@ -73,37 +69,30 @@ Draft& draft_of(Drafts& drafts, const Fingerprint& name) {
   return draft;
 }
 
-// The latest stays that the closings in effect have as over. Their rolls are let go in time, and a later one
-// then stands in. Its chair may never have had the goodbyes.
-FingerprintMap<Stay> over_on_earlier_rolls(const Ledger& orders, const Subject& subject) {
-  FingerprintMap<Stay> over;
-  const auto add = [&](const RollRow& row) {
-    if (row.over != 0) over[row.name] = std::max(over[row.name], row.over);
+// What the closings in effect say. Their rolls are let go in time, and a later one then stands in. Its chair
+// may never have had the goodbyes.
+struct Earlier {
+  FingerprintMap<Stay> over;  // the latest stays that are
+  std::set<uint64_t> heard;   // by the start of their names, as amendments have them
+};
+
+Earlier said_at_earlier_closings(const Ledger& orders, const Subject& subject) {
+  Earlier said;
+  const auto note_over = [&](const RollRow& row) {
+    if (row.over != 0) said.over[row.name] = std::max(said.over[row.name], row.over);
   };
   for (const Entry* closing : closings_in_effect(orders)) {
     if (closing->subject() != subject || !orders.counts(*closing)) continue;
-    for (const Entry* page : orders.pages_of(*closing)) std::ranges::for_each(page->as<Roll>()->rows, add);
-    for (const Entry* amendment : orders.amendments_of(*closing))
-      std::ranges::for_each(amendment->as<Amendment>()->late, add, &Amendment::Late::row);
-  }
-  return over;
-}
-
-// By the start of their names, as amendments have them.
-std::set<uint64_t> heard_at_earlier_closings(const Ledger& orders, const Subject& subject) {
-  std::set<uint64_t> heard;
-  for (const Entry* closing : closings_in_effect(orders)) {
-    if (closing->subject() != subject || !orders.counts(*closing)) continue;
-    for (const Entry* page : orders.pages_of(*closing)) {
-      for (const RollRow& row : page->as<Roll>()->rows) {
-        if ((row.flags & (RollRow::kHeard | RollRow::kHeardEarlier)) != 0)
-          heard.insert(Reader{row.name}.u64());
-      }
+    for (const RollRow& row : orders.rows_of(*closing)) {
+      note_over(row);
+      if ((row.flags & (RollRow::kHeard | RollRow::kHeardEarlier)) != 0)
+        said.heard.insert(start_of(row.name));
     }
+    for (const Amendment::Late& late : orders.late_rows_of(*closing)) note_over(late.row);
     for (const Entry* amendment : orders.amendments_of(*closing))
-      heard.insert(amendment->as<Amendment>()->heard.begin(), amendment->as<Amendment>()->heard.end());
+      said.heard.insert(amendment->as<Amendment>()->heard.begin(), amendment->as<Amendment>()->heard.end());
   }
-  return heard;
+  return said;
 }
 
 // The keys that an order or a ticket is about, by their veiled names.
@@ -147,11 +136,9 @@ void judge(Draft& draft, const Log& log, const Subject& subject, const PeerId* i
 }
 
 size_t bytes_of(const Draft& draft) {
-  Bytes bytes;
-  Writer out{bytes};
-  Packer{out}(draft.row);
-  for (const Proviso& proviso : draft.provisos) Packer{out}(Roll::Footnote{0, proviso});
-  return bytes.size();
+  size_t bytes = packed(draft.row).size();
+  for (const Proviso& proviso : draft.provisos) bytes += packed(Roll::Footnote{0, proviso}).size();
+  return bytes;
 }
 
 std::vector<Roll> paginate(std::vector<Draft> drafts) {
@@ -225,16 +212,15 @@ std::vector<Roll> draw_roll(const Log& log, const Subject& subject, const Compan
   }
   for (const PeerId& id : company.heard)
     draft_of(drafts, veil_of(log.key(), id)).row.flags |= RollRow::kHeard;
-  const FingerprintMap<Stay> over = over_on_earlier_rolls(log.orders(), subject);
+  const auto [over, heard] = said_at_earlier_closings(log.orders(), subject);
   for (const auto& [name, stay] : over) draft_of(drafts, name);
-  const std::set<uint64_t> heard = heard_at_earlier_closings(log.orders(), subject);
 
   const auto live = log.orders().live(subject);
   const bool continues = !live.empty() && (!is_door || door_mode(log) != DoorMode::open);
   const FingerprintMap<PeerId> keys = named_keys(log, !continues);
   // The badges of a chair or a certificate's holder count though it is not in.
   for (const auto& [name, id] : keys) {
-    if (heard.contains(Reader{name}.u64())) draft_of(drafts, name);
+    if (heard.contains(start_of(name))) draft_of(drafts, name);
   }
   std::vector<Draft> rows;
   for (Draft& draft : best_of(drafts, is_door ? kMostAtTheDoor : kMostOnALink)) {
@@ -247,7 +233,7 @@ std::vector<Roll> draw_roll(const Log& log, const Subject& subject, const Compan
     // One that is in needs no word of its earlier stays.
     (row.in > row.over ? row.over : row.in) = 0;
     if (row.in == 0 && over.contains(row.name)) row.over = std::max(row.over, over.at(row.name));
-    if (heard.contains(Reader{row.name}.u64())) row.flags |= RollRow::kHeardEarlier;
+    if (heard.contains(start_of(row.name))) row.flags |= RollRow::kHeardEarlier;
     if (row.in != 0 || row.over != 0 || row.flags != 0) rows.push_back(std::move(draft));
   }
   return paginate(std::move(rows));

@@ -44,13 +44,11 @@ Result<> check_room_names(const std::vector<std::string>& names) {
 
 // Chairs and interpreters stay where they are.
 Present those_to_assign(const Situation& at) {
-  Present people = at.present;
-  std::erase_if(people, [&](const Member* each) {
+  return filtered(at.present, [&](const Member* each) {
     const auto* interpreter = at.log.find<Interpreter>(each->id);
-    return each->relays_only || at.log.is_chair(each->id) ||
-           (interpreter != nullptr && !interpreter->language.empty());
+    return !each->relays_only && !at.log.is_chair(each->id) &&
+           (interpreter == nullptr || interpreter->language.empty());
   });
-  return people;
 }
 
 // A room for each region, in the order of their names.
@@ -157,11 +155,8 @@ Result<std::vector<Draft>> draft_opening(const Situation& at, const Action& acti
   if (action.division == Division::evenly) rows = divide_evenly(at, rooms.names.size());
 
   std::vector orders{draft_of(at.log, std::move(rooms))};
-  std::vector<Assignments>& lists = orders.front().assignments;
-  for (const Assignments::Row& row : rows) {
-    if (lists.empty() || lists.back().rows.size() == Assignments::kMostRows) lists.push_back({{}, 0, 1, {}});
-    lists.back().rows.push_back(row);
-  }
+  for (const RoomRows& some : pieces_of(rows, Assignments::kMostRows))
+    orders.front().assignments.push_back({{}, 0, 1, some});
   return orders;
 }
 

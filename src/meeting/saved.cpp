@@ -9,12 +9,6 @@
 #include "meeting/urgency.h"
 
 namespace tidemesh::meeting {
-
-template <typename Coder, Is<WasSent> M>
-void fields(Coder& code, M& m) {
-  code(Fixed{m.id});
-}
-
 namespace {
 
 uint64_t checksum_of(const Key& meeting, ByteView body) {
@@ -61,17 +55,27 @@ bool is_torn(ByteView gap, const Key& meeting) {
   return in.u64() != checksum_of(meeting, body);
 }
 
-bool is_mark(const Record& record, Mark mark) {
-  return std::holds_alternative<Mark>(record) && std::get<Mark>(record) == mark;
-}
-
-// Until `take` returns false.
-void for_each_until(ByteView file, const Key& meeting, const std::function<bool(const Record&)>& take) {
+// As for_each_record(), and it says of each whether it may have been planted. True if the file has damage.
+bool read_records(ByteView file, const Key& meeting, const auto& take) {
+  const size_t size = file.size();
+  bool damaged = false;
   while (!file.empty()) {
-    const std::optional<Record> record = take_record(file, meeting);
-    if (record && !take(*record)) return;
-    if (!record) skip_damage(file);
+    // Members can make checksums too, and put what looks like a record inside one of their entries. Such a
+    // run is short, and ends in the rest of that entry.
+    ByteView ahead = file;
+    while (damaged && file.size() - ahead.size() < kMaxDatagramBytes && take_record(ahead, meeting)) continue;
+    const bool may_be_planted = damaged && !ahead.empty() && file.size() - ahead.size() < kMaxDatagramBytes;
+    for (size_t offset = size - file.size(); auto record = take_record(file, meeting);
+         offset = size - file.size()) {
+      const Entry* entry = std::get_if<Entry>(&*record);
+      if (!may_be_planted || (entry && entry->is_authentic(meeting)))
+        take(*record, offset, size - file.size() - offset, may_be_planted);
+    }
+    if (file.empty()) break;
+    skip_damage(file);
+    damaged = true;
   }
+  return damaged;
 }
 
 struct Saved {
@@ -113,9 +117,7 @@ void load(Log& log, const Saved& saved) {
 }  // namespace
 
 void append_record(Bytes& file, const Key& meeting, const Record& record) {
-  Bytes body;
-  Writer body_out{body};
-  Packer{body_out}(record);
+  const Bytes body = packed(record);
   Writer out{file};
   out.u16(static_cast<uint16_t>(body.size()));
   out.bytes(body);
@@ -134,37 +136,22 @@ std::vector<const Entry*> take_entries_to_save(Log& log, bool everything) {
   }
   // A write can be torn, and no dismissal may be on the disk without the countersignatures that it called
   // for.
-  std::vector<const Entry*> ahead;
-  if (std::ranges::any_of(entries, [](const Entry* entry) { return entry->as<Dismissal>() != nullptr; }))
-    std::ranges::copy_if(entries, std::back_inserter(ahead),
-                         [](const Entry* each) { return each->witness.has_value(); });
+  if (std::ranges::none_of(entries, &Entry::is<Dismissal>)) return entries;
+  const auto ahead = filtered(entries, [](const Entry* each) { return each->witness.has_value(); });
   entries.insert(entries.begin(), ahead.begin(), ahead.end());
   return entries;
 }
 
 void load_records(ByteView file, Log& log) {
   std::vector<Saved> all;
-  bool has_damage = false;
-  while (!file.empty()) {
-    const size_t left = file.size();
-    std::vector<Record> run;
-    while (std::optional<Record> record = take_record(file, log.key())) run.push_back(std::move(*record));
-    // Members can make checksums too, and put what looks like a record inside one of their entries. Such a
-    // run is short, and ends in the rest of that entry.
-    const bool may_be_planted = has_damage && !file.empty() && left - file.size() < kMaxDatagramBytes;
-    for (Record& record : run) {
-      Entry* entry = std::get_if<Entry>(&record);
-      if (!entry || !contains(kLogSections, entry->section()) ||
-          (may_be_planted && !entry->is_authentic(log.key())))
-        continue;
-      if (const auto* old = entry->as<Appointment>(); old && !old->chair && !may_be_planted)
-        drop_overruled_by(old->who, all);
-      all.push_back({std::move(*entry), !may_be_planted});
-    }
-    if (file.empty()) break;
-    skip_damage(file);
-    has_damage = true;
-  }
+  const bool has_damage =
+      read_records(file, log.key(), [&](Record& record, size_t, size_t, bool may_be_planted) {
+        Entry* entry = std::get_if<Entry>(&record);
+        if (!entry || !contains(kLogSections, entry->section())) return;
+        if (const auto* old = entry->as<Appointment>(); old && !old->chair && !may_be_planted)
+          drop_overruled_by(old->who, all);
+        all.push_back({std::move(*entry), !may_be_planted});
+      });
   std::ranges::stable_sort(all, {}, [](const Saved& each) { return rank_in_loading(each.entry); });
   for (Saved& each : all) {
     each.may_lack_grounds &= has_damage;
@@ -176,11 +163,14 @@ void load_records(ByteView file, Log& log) {
 
 std::set<PeerId> older_visitors(ByteView file, const Key& meeting) {
   std::set<PeerId> visitors;
-  for_each_until(file, meeting, [&](const Record& record) {
-    if (const Entry* entry = std::get_if<Entry>(&record); entry && entry->as<Visit>())
-      visitors.insert(entry->author);
-    return !is_mark(record, Mark::keeps_sightings);
-  });
+  while (!file.empty()) {
+    const std::optional<Record> record = take_record(file, meeting);
+    if (!record) skip_damage(file);
+    const Entry* entry = record ? std::get_if<Entry>(&*record) : nullptr;
+    if (entry && entry->as<Visit>()) visitors.insert(entry->author);
+    const Mark* mark = record ? std::get_if<Mark>(&*record) : nullptr;
+    if (mark && *mark == Mark::keeps_sightings) break;
+  }
   return visitors;
 }
 
@@ -207,21 +197,9 @@ bool has_lost_records(ByteView file, const Key& meeting, bool begins_midway) {
 
 void for_each_record(ByteView file, const Key& meeting,
                      const std::function<void(const Record&, size_t, size_t)>& take) {
-  const size_t size = file.size();
-  for (bool damaged = false; !file.empty(); damaged = true) {
-    // Members can make checksums too, and put what looks like a record inside one of their entries. Such a
-    // run is short, and ends in the rest of that entry.
-    ByteView ahead = file;
-    while (damaged && file.size() - ahead.size() < kMaxDatagramBytes && take_record(ahead, meeting)) continue;
-    const bool may_be_planted = damaged && !ahead.empty() && file.size() - ahead.size() < kMaxDatagramBytes;
-    for (size_t offset = size - file.size(); const auto record = take_record(file, meeting);
-         offset = size - file.size()) {
-      const Entry* entry = std::get_if<Entry>(&*record);
-      if (!may_be_planted || (entry && entry->is_authentic(meeting)))
-        take(*record, offset, size - file.size() - offset);
-    }
-    if (!file.empty()) skip_damage(file);
-  }
+  read_records(file, meeting, [&](const Record& record, size_t offset, size_t length, bool) {
+    take(record, offset, length);
+  });
 }
 
 }  // namespace tidemesh::meeting

@@ -11,6 +11,8 @@ namespace tidemesh::meeting {
 // One of this node's own messages needs no more receipts.
 struct WasSent {
   EntryId id = 0;
+
+  static void fields(auto& code, auto& m) { code(Fixed{m.id}); }
 };
 
 // What the node knew as it wrote. Old logs have others too.

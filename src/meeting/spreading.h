@@ -17,15 +17,28 @@ inline constexpr size_t kFirstHolders = 3;
 // Among more people, a rush brings more visits and badges than a node's share of its uplink carries at once.
 inline constexpr size_t kLargeMeeting = 256;
 
+// Spends that, unless the allowance is used up.
+inline bool afford(Allowance& allowance, Instant now, Duration cost, Duration depth = 1s) {
+  if (!allowance.has(now)) return false;
+  allowance.spend(now, cost, depth);
+  return true;
+}
+
+// Lets through a burst, and then one in each `spacing`.
+struct RateLimit {
+  int burst;
+  Duration spacing;
+  Allowance allowance{};
+
+  bool take(Instant now) { return afford(allowance, now, spacing, (burst - 1) * spacing); }
+};
+
 // How much of each author's news is pushed on: a little more than an honest node lets its user send.
 class PushBudget {
  public:
   bool spend(Instant now, const PeerId& author) {
     if (authors_.size() >= kMostAuthors) authors_.clear();
-    Allowance& pushes = authors_[author];
-    if (!pushes.has(now)) return false;
-    pushes.spend(now, kSpacing, kBurst * kSpacing);
-    return true;
+    return afford(authors_[author], now, kSpacing, kBurst * kSpacing);
   }
 
  private:

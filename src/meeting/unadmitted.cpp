@@ -43,7 +43,7 @@ std::multimap<Fingerprint, Date> badged_unawares(const Log& log, const PeerId& i
     return name == closing.name() || (order != nullptr && replaces(*order, closing));
   };
   std::multimap<Fingerprint, Date> badged;
-  for (const Entry& entry : log.between({kTopic<Badges>, issuer}, {kTopic<Badges>, issuer, UINT64_MAX})) {
+  for (const Entry& entry : log.all_by<Badges>(issuer)) {
     const Badges& batch = *entry.as<Badges>();
     if (std::ranges::any_of(batch.under, shows_it)) continue;
     for (const Badges::Given& given : batch.given) {

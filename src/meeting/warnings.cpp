@@ -42,14 +42,12 @@ std::string by_word_of(const PeerId& says, const PeerId& who, const std::string&
 
 // No order that counts has replaced them, and the one in force says something else.
 std::vector<const Entry*> unanswered_of(const Log& log, const PeerId& chair) {
-  std::vector<const Entry*> orders = log.orders().void_orders_of(chair);
-  std::erase_if(orders, [&](const Entry* order) {
+  return filtered(log.orders().void_orders_of(chair), [&](const Entry* order) {
     const Subject subject = order->subject();
     const Entry* in_force = log.find(subject);
-    return log.is_removed(chair) || log.orders().is_replaced(subject, *order) ||
-           (in_force && say_the_same(*in_force, *order));
+    return !log.is_removed(chair) && !log.orders().is_replaced(subject, *order) &&
+           !(in_force && say_the_same(*in_force, *order));
   });
-  return orders;
 }
 
 }  // namespace

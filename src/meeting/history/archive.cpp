@@ -60,7 +60,7 @@ void Archive::forget(EntryId id) {
 }
 
 Archive::Record& Archive::index(const Entry& entry, Extent extent) {
-  const std::optional<Stub> earlier = contains(entry.id) ? stub_for(entry.id) : std::nullopt;
+  const std::optional<Stub> earlier = stub_for(entry.id);
   if (earlier && earlier->section == entry.section() && earlier->stamp == entry.stamp) {
     stubs_.remove(earlier->section, earlier->position());
     ++arrivals_;
@@ -88,7 +88,7 @@ void Archive::add(const Stub& stub) {
 }
 
 std::optional<Stub> Archive::stub_for(EntryId id) const {
-  const Record& record = records_.at(id);
+  const Record& record = peek(records_, id);
   return record.is_private ? std::optional{Stub{record.section, record.stamp, id, record.thread}}
                            : std::nullopt;
 }
@@ -122,11 +122,6 @@ void Archive::prefetch(EntryId id) const {
   if (record != records_.end() && !record->second.is_withheld &&
       !std::exchange(record->second.is_wanted, true))
     wanted_.push_back({id, record->second.extent});
-}
-
-bool Archive::is_saved(EntryId id) const {
-  const auto record = records_.find(id);
-  return record != records_.end() && record->second.is_saved;
 }
 
 bool Archive::has_saved(uint64_t arrivals) const {

@@ -50,15 +50,15 @@ class Archive {
   bool contains(EntryId id) const { return records_.contains(id); }
   bool has_body(EntryId id) const { return contains(id) && !is_withheld(id); }
   // It has only the stub.
-  bool is_withheld(EntryId id) const { return contains(id) && records_.at(id).is_withheld; }
-  // As stub_of() gives it. The archive must contain that entry.
+  bool is_withheld(EntryId id) const { return peek(records_, id).is_withheld; }
+  // As stub_of() gives it. Nothing if the archive lacks that entry.
   std::optional<Stub> stub_for(EntryId id) const;
   const Stubs& stubs() const { return stubs_; }
   // None if it is withheld, or only on the disk. It is then read soon, and version() goes up.
   std::optional<Entry> find(EntryId id) const;
   // Has it read if it is only on the disk.
   void prefetch(EntryId id) const;
-  bool is_saved(EntryId id) const;
+  bool is_saved(EntryId id) const { return peek(records_, id).is_saved; }
   // All of so many arrivals.
   bool has_saved(uint64_t arrivals) const;
 

@@ -266,20 +266,10 @@ bool Attendance::was_wrongly_given(const Seat& seat, const PeerId& host) const {
   return false;
 }
 
-std::span<const Attendance::SeatAt> Attendance::seats_of(const PeerId& guest) const {
-  const auto found = people_.find(guest);
-  return found == people_.end() ? std::span<const SeatAt>{} : found->second;
-}
-
 const Attendance::Seat* Attendance::latest_seat_of(const PeerId& guest) const {
-  const std::span<const SeatAt> seats = seats_of(guest);
+  const std::span<const SeatAt> seats = peek(people_, guest);
   if (seats.empty()) return nullptr;
   return std::ranges::max(seats, {}, [](const SeatAt& at) { return at.seat->since; }).seat;
-}
-
-const Attendance::Run* Attendance::find(const PeerId& id, RunTag run) const {
-  const auto found = runs_.find({id, run});
-  return found == runs_.end() ? nullptr : &found->second;
 }
 
 bool Attendance::has_visit_of(const Member& person, const Member& node) const {
@@ -329,7 +319,7 @@ std::vector<Attendee> Attendance::rows_of(const PeerId& id, std::span<const Atte
   std::vector<Attendee> rows(old.begin(), old.end());
   for (auto each = runs_.lower_bound({id, RunTag{}}); each != runs_.end() && each->first.first == id; ++each)
     add_visits(rows, id, each->second, is_present(id, each->first.second));
-  std::span<const SeatAt> seats = seats_of(id);
+  std::span<const SeatAt> seats = peek(people_, id);
   while (part == Part::last_day && !seats.empty() && seats.back().arrived - seats.front().arrived > kDay)
     seats = seats.subspan(1);
   add_seats(rows, seats, is_present);
@@ -341,8 +331,7 @@ std::vector<Attendee> Attendance::rows_of(const PeerId& id, Date since) const {
   for (auto each = runs_.lower_bound({id, RunTag{}}); each != runs_.end() && each->first.first == id; ++each)
     add_visits(rows, id, each->second, false);
   if (!rows.empty()) return by_arrival(std::move(rows));
-  std::vector<SeatAt> seats;
-  std::ranges::copy_if(seats_of(id), std::back_inserter(seats), [&](const SeatAt& at) {
+  const std::vector<SeatAt> seats = filtered(peek(people_, id), [&](const SeatAt& at) {
     // Seats are numbered as they are taken. The last may be known only by its end.
     const Seat& last = at.host->second.seats.rbegin()->second;
     return std::max(last.arrived, last.until) >= since;

@@ -78,7 +78,7 @@ class Attendance {
   void add(const Entry& entry);
   // By its passes. Null if that guest has had none.
   const Seat* latest_seat_of(const PeerId& guest) const;
-  const Run* find(const PeerId& id, RunTag run) const;
+  const Run* find(const PeerId& id, RunTag run) const { return find_in(runs_, {id, run}); }
   // `node` is that person's own, or its host.
   bool has_visit_of(const Member& person, const Member& node) const;
   // Of those about guests, in the order in which they came.
@@ -123,7 +123,6 @@ class Attendance {
   void add(const PeerId& host, const GuestVisits& batch);
   void review(const PeerId& id, RunTag run);
   bool was_wrongly_given(const Seat& seat, const PeerId& host) const;
-  std::span<const SeatAt> seats_of(const PeerId& guest) const;
   void add_seats(std::vector<Attendee>& rows, std::span<const SeatAt> seats,
                  const IsPresent& is_present) const;
 

@@ -53,7 +53,7 @@ class BackwardLines {
   std::vector<Cursor*> overlapping_;
 };
 
-bool are_of_one_call(Date a, Date b) { return std::max(a, b) - std::min(a, b) <= CaptionBook::kBetweenCalls; }
+bool are_of_one_call(Date a, Date b) { return apart(a, b) <= CaptionBook::kBetweenCalls; }
 
 // State folders hold lines that are numbered by when they were finished, and not by when they began.
 auto place_of(const CaptionBook::Row& first) {

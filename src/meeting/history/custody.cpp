@@ -1,6 +1,7 @@
 #include "meeting/history/custody.h"
 
 #include "base/algorithms.h"
+#include "meeting/spreading.h"
 
 namespace tidemesh::meeting {
 namespace {
@@ -35,8 +36,7 @@ void Custody::note(const MeshEvent& event) {
 }
 
 void Custody::handle(Peer from, const AskReceipts& ask) {
-  Receipts receipts{ask.ids};
-  std::erase_if(receipts.ids, std::not_fn(is_safe_here_));
+  const Receipts receipts{filtered(ask.ids, is_safe_here_)};
   if (!receipts.ids.empty()) outbox_.send(from, receipts, Outbox::Priority::news);
   AskReceipts rest = ask;
   std::erase_if(rest.ids, [&](EntryId id) {
@@ -81,14 +81,12 @@ void Custody::handle(Instant now, Peer from, PassedOn message) {
     return;
   }
   const std::optional<Peer> other_end = mesh_.find(message.from);
-  if (!other_end || mesh_.is_outsider(*other_end) || !proving_[from].has(now)) return;
-  proving_[from].spend(now, kProofEvery);
+  if (!other_end || mesh_.is_outsider(*other_end) || !afford(proving_[from], now, kProofEvery)) return;
   if (message.is_answer) {
     if (message.proof == proof_of(message, *other_end)) handle(now, *other_end, Receipts{message.ids});
     return;
   }
-  PassedOn answer{own, message.from, true, std::move(message.ids)};
-  std::erase_if(answer.ids, std::not_fn(is_safe_here_));
+  PassedOn answer{own, message.from, true, filtered(message.ids, is_safe_here_)};
   if (answer.ids.empty()) return;
   answer.proof = proof_of(answer, *other_end);
   outbox_.send(from, answer, Outbox::Priority::news);
@@ -204,8 +202,7 @@ std::vector<EntryId> Custody::unconfirmed_by(Peer peer) {
 
 // Two members who are both behind strict NATs can have no link, and in a small meeting each needs the other.
 void Custody::ask_beyond_links(Instant now, Peer through) {
-  std::vector<Peer> beyond{mesh_.members().begin(), mesh_.members().end()};
-  std::erase_if(beyond, [&](Peer peer) { return mesh_.link(peer).up; });
+  std::vector<Peer> beyond = filtered(mesh_.members(), [&](Peer peer) { return !mesh_.link(peer).up; });
   std::ranges::shuffle(beyond, random_);
   for (const Peer peer : beyond | std::views::take(kCopies)) {
     const PassedOn ask{mesh_.self().run, mesh_.member(peer).run, false, unconfirmed_by(peer)};
@@ -230,7 +227,7 @@ std::optional<size_t> Custody::fewest_copies(const PeerId& author) const {
 }
 
 bool Custody::has_receipt(EntryId id, Peer from) const {
-  return items_.contains(id) && items_.at(id).holders.contains(mesh_.member(from).id);
+  return peek(items_, id).holders.contains(mesh_.member(from).id);
 }
 
 std::vector<EntryId> Custody::own_orders() const {

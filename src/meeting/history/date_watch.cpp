@@ -2,15 +2,11 @@
 
 #include <utility>
 
-#include "meeting/past.h"
-
 namespace tidemesh::meeting {
 namespace {
 
 constexpr Date kLeastMove = 1000;
 constexpr Duration kFirstRest = 1s;
-
-Date apart(Date a, Date b) { return std::max(a, b) - std::min(a, b); }
 
 }  // namespace
 

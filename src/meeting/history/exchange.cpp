@@ -54,8 +54,7 @@ std::span<const Section> Exchange::sections() const {
 }
 
 std::vector<Peer> Exchange::partners(Instant now) const {
-  std::vector<Peer> peers = mesh_.partners(now);
-  std::erase_if(peers, std::not_fn(hooks_.trusts));
+  std::vector<Peer> peers = filtered(mesh_.partners(now), hooks_.trusts);
   // A node that has only just come has links, but no partners yet.
   const auto any = peers.empty() ? std::ranges::find_if(mesh_.linked(), hooks_.trusts) : mesh_.linked().end();
   if (any != mesh_.linked().end()) peers.push_back(*any);
@@ -75,9 +74,7 @@ void Exchange::publish(Instant now, const Entry& entry) {
 }
 
 void Exchange::publish_beyond(Instant now, EntryId id, std::span<const Peer> holders) {
-  std::vector<Peer> others = partners(now);
-  std::erase_if(others, [&](Peer peer) { return contains(holders, peer); });
-  announce(others, id, std::nullopt);
+  announce(filtered(partners(now), [&](Peer peer) { return !contains(holders, peer); }), id, std::nullopt);
 }
 
 // Readers wait for it, but on a thin line captions would fill the queue in which hands and chat wait.
@@ -102,13 +99,6 @@ void Exchange::push_block(Instant now, const Entry& block, Peer from) {
   }
 }
 
-bool Exchange::afford(Instant now, Peer from, Duration cost) {
-  Allowance& work = contacts_[from].work;
-  if (!work.has(now)) return false;
-  work.spend(now, cost);
-  return true;
-}
-
 bool Exchange::is_news(const Entry& entry) const { return entry.stamp + kNewsComesWithin >= date_; }
 
 void Exchange::receive(Instant now, Peer from, const Entry& entry, bool pushed) {
@@ -117,7 +107,7 @@ void Exchange::receive(Instant now, Peer from, const Entry& entry, bool pushed) 
   const auto* ballots = entry.as<Ballots>();
   const auto signatures =
       1 + (batch ? std::ssize(batch->came) : 0) + (ballots ? std::ssize(ballots->cast) : 0);
-  if (archive_.has_body(id) || !afford(now, from, signatures * kSignatureCost)) return;
+  if (archive_.has_body(id) || !afford(contacts_[from].work, now, signatures * kSignatureCost)) return;
   if (!entry.is_authentic(log_.key())) {
     ++counters_.bad_messages;
     return;
@@ -160,7 +150,7 @@ void Exchange::announce(const std::vector<Peer>& peers, EntryId id, std::optiona
 }
 
 void Exchange::handle(Instant now, Peer from, const AskPart& ask) {
-  if (!afford(now, from, kAnswerCost)) return;
+  if (!afford(contacts_[from].work, now, kAnswerCost)) return;
   // The first is how the asker learns that there is more, and must not wait behind all that.
   if (ask.snapshot == 0) {
     if (ask.hash != archive_.hash(ask.part.section))
@@ -186,7 +176,7 @@ void Exchange::send_answer(Peer to, const AskPart& ask, Priority priority) {
 }
 
 void Exchange::handle(Instant now, Peer from, const PartHolds& holds) {
-  if (!afford(now, from, kSignatureCost)) return;
+  if (!afford(contacts_[from].work, now, kSignatureCost)) return;
   fetcher(holds.part.section).handle(now, from, holds);
   has_news_for_fetchers_ = true;
 }
@@ -201,7 +191,7 @@ bool Exchange::take_on(Instant now, EntryId id) {
 }
 
 void Exchange::handle(Instant now, Peer from, const Have& have) {
-  if (!afford(now, from, kSignatureCost)) return;
+  if (!afford(contacts_[from].work, now, kSignatureCost)) return;
   Want want{have.ids};
   std::erase_if(want.ids, [&](EntryId id) { return archive_.contains(id) || !take_on(now, id); });
   if (!want.ids.empty()) outbox_.send(from, want, Priority::order);
@@ -218,7 +208,7 @@ void Exchange::handle(Peer from, const Want& want) {
 }
 
 std::optional<Withheld> Exchange::withheld_from(Peer peer, EntryId id) const {
-  const std::optional<Stub> stub = archive_.contains(id) ? archive_.stub_for(id) : std::nullopt;
+  const std::optional<Stub> stub = archive_.stub_for(id);
   if (!stub || (archive_.has_body(id) && readers_.may_read(mesh_.member(peer).id, id, stub->stamp)))
     return std::nullopt;
   return Withheld{*stub, archive_.has_body(id)};
@@ -226,7 +216,7 @@ std::optional<Withheld> Exchange::withheld_from(Peer peer, EntryId id) const {
 
 void Exchange::handle(Instant now, Peer from, const Withheld& withheld) {
   const Stub& stub = withheld.stub;
-  if (!afford(now, from, kStubCost)) return;
+  if (!afford(contacts_[from].work, now, kStubCost)) return;
   if (!archive_.contains(stub.id)) {
     const bool is_taken = hooks_.take_stub(stub);
     on_its_way_.erase(stub.id);
@@ -251,8 +241,7 @@ void Exchange::seek_all_of(Instant now, Section section, Peer peer, Instant sinc
 
 void Exchange::tick(Instant now, Date date) {
   date_ = date;
-  std::vector<Peer> trusted;
-  std::ranges::copy_if(mesh_.linked(), std::back_inserter(trusted), hooks_.trusts);
+  const std::vector<Peer> trusted = filtered(mesh_.linked(), hooks_.trusts);
   for (const Section section : sections()) fetcher(section).tick(now, trusted);
   std::erase_if(on_its_way_, [&](const auto& each) { return now >= each.second; });
   std::erase_if(contacts_, [&](const auto& each) {
@@ -283,11 +272,8 @@ void Exchange::tell_news(Instant now) {
   tell_at_ = now + std::max(kTellEvery,
                             outbox_.pace().time_for(kTellingBytes * static_cast<double>(untold_.size())));
   for (auto& [peer, ids] : std::exchange(untold_, {})) {
-    for (size_t first = 0; first < ids.size() && hooks_.trusts(peer); first += kMostIdsOfAPart) {
-      const std::span<const EntryId> some =
-          std::span{ids}.subspan(first, std::min(ids.size() - first, kMostIdsOfAPart));
-      outbox_.send(peer, Have{{some.begin(), some.end()}}, Priority::order);
-    }
+    if (!hooks_.trusts(peer)) continue;
+    for (const auto& some : pieces_of(ids, kMostIdsOfAPart)) outbox_.send(peer, Have{some}, Priority::order);
   }
 }
 

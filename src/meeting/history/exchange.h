@@ -58,7 +58,6 @@ class Exchange {
   // Whether its date is so recent that it may just have been written.
   bool is_news(const Entry& entry) const;
   std::vector<Peer> partners(Instant now) const;
-  bool afford(Instant now, Peer from, Duration cost);
   bool take_on(Instant now, EntryId id);
   void push_caption(Instant now, const Entry& entry, Peer from);
   void push_block(Instant now, const Entry& block, Peer from);

@@ -79,9 +79,7 @@ void Fetcher::ask_round(Instant now, std::span<const Peer> trusted) {
   auto busy = static_cast<size_t>(std::ranges::count_if(walks_ | std::views::values, [&](const Walk& walk) {
     return walk.has_answered() || now < walk.began_at() + kAnswersComeWithin / 2;
   }));
-  std::vector<Peer> fresh;
-  std::ranges::copy_if(trusted, std::back_inserter(fresh),
-                       [&](Peer peer) { return !contacts_[peer].is_asked; });
+  std::vector<Peer> fresh = filtered(trusted, [&](Peer peer) { return !contacts_[peer].is_asked; });
   std::ranges::shuffle(fresh, random_);
   std::ranges::stable_partition(fresh, [&](Peer peer) { return log_.is_chair(mesh_.member(peer).id); });
   size_t asked = trusted.size() - fresh.size();

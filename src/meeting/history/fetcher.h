@@ -32,8 +32,8 @@ class Fetcher {
   void fetch_all_of(Instant now, Peer peer);
   bool is_fetching_from(Peer peer) const { return walks_.contains(peer); }
   // Since then a walk has got to its end, and so many of its entries have come.
-  bool has_all_of(Peer peer) const { return contacts_.contains(peer) && contacts_.at(peer).is_walked; }
-  uint64_t fetched_for(Peer peer) const { return contacts_.contains(peer) ? contacts_.at(peer).fetched : 0; }
+  bool has_all_of(Peer peer) const { return peek(contacts_, peer).is_walked; }
+  uint64_t fetched_for(Peer peer) const { return peek(contacts_, peer).fetched; }
   // Sees to a walk, unless this node has all that the member held at some time since then.
   void seek_all_of(Instant now, Peer peer, Instant since);
 

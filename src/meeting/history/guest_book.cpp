@@ -2,8 +2,6 @@
 
 #include <ranges>
 
-#include "meeting/past.h"
-
 namespace tidemesh::meeting {
 namespace {
 
@@ -30,13 +28,12 @@ constexpr int kSeatsBurst = 15'000;
 constexpr size_t kMostCorrected = 1000;
 constexpr size_t kMostOtherDates = 16;
 
-bool agree(Date a, Date b) { return std::max(a, b) - std::min(a, b) <= kDatesDifferBy; }
-
 }  // namespace
 
 void GuestBook::note(HistoryMoment at, const Hosting& hosting, End end) {
   const auto [found, is_new] = guests_.try_emplace(hosting.pass.run, Guest{hosting, at.now});
-  if (is_new && !agree(hosting.pass.since, at.date)) other_dates_.emplace(at.now, hosting.pass.since);
+  if (is_new && apart(hosting.pass.since, at.date) > kDatesDifferBy)
+    other_dates_.emplace(at.now, hosting.pass.since);
   if (other_dates_.size() > kMostOtherDates) other_dates_.erase(other_dates_.begin());
   Guest& guest = found->second;
   const bool has_new_pass = std::exchange(guest.hosting, hosting).pass.signature != hosting.pass.signature;
@@ -48,8 +45,7 @@ void GuestBook::note(HistoryMoment at, const Hosting& hosting, End end) {
   if (has_new_pass && guest.seat) {
     guest.seat->pass = hosting.pass;
     came_.insert_or_assign(guest.seat->seat, *guest.seat);
-    if (const auto kept = latest_seats_.find(guest.seat->seat); kept != latest_seats_.end())
-      kept->second.came = *guest.seat;
+    if (Seat* kept = find_in(latest_seats_, guest.seat->seat)) kept->came = *guest.seat;
   }
   if (hosting.stage == Hosting::Stage::gone) guests_.erase(found);
 }
@@ -87,8 +83,9 @@ bool GuestBook::has_heard_across(Instant then) const {
 }
 
 bool GuestBook::has_clock_that_agrees(HistoryMoment at, Instant then) const {
-  return std::any_of(other_dates_.begin(), other_dates_.lower_bound(then),
-                     [&](const auto& each) { return agree(each.second, at.date_of(each.first)); });
+  return std::any_of(other_dates_.begin(), other_dates_.lower_bound(then), [&](const auto& each) {
+    return apart(each.second, at.date_of(each.first)) <= kDatesDifferBy;
+  });
 }
 
 void GuestBook::unseat(HistoryMoment at, Guest& guest, End end) {
@@ -109,9 +106,9 @@ uint64_t GuestBook::add_seat(HistoryMoment at, const Pass& pass, Instant came_at
 
 void GuestBook::end_seat(HistoryMoment at, uint64_t seat, Instant went_at, End end) {
   went_[seat] = {seat, at.date_of(went_at), end};
-  if (const auto kept = latest_seats_.find(seat); kept != latest_seats_.end()) {
-    kept->second.went = went_[seat];
-    kept->second.went_at = went_at;
+  if (Seat* kept = find_in(latest_seats_, seat)) {
+    kept->went = went_[seat];
+    kept->went_at = went_at;
   }
 }
 

@@ -44,7 +44,7 @@ size_t Handover::takers() const {
 }
 
 bool Handover::may_stay(Peer peer) const {
-  return !leavers_.contains(peer) && !(asked_.contains(peer) && asked_.at(peer).stays == false);
+  return !leavers_.contains(peer) && peek(asked_, peer).stays != false;
 }
 
 uint64_t Handover::entries_fetched() const {
@@ -55,16 +55,14 @@ uint64_t Handover::entries_fetched() const {
 
 bool Handover::is_last_holder() const {
   // Equal sums show only what is in memory. One who says that it is not done may have no room on its disk.
-  const auto keeps = [&](Peer peer) {
-    return may_stay(peer) && !(asked_.contains(peer) && asked_.at(peer).progress_at != kLongAgo);
-  };
+  const auto keeps = [&](Peer peer) { return may_stay(peer) && peek(asked_, peer).progress_at == kLongAgo; };
   const auto all_go = [&](const std::set<Peer>& holders) { return std::ranges::none_of(holders, keeps); };
   return takers() == 0 && (had_backlog_ || std::ranges::any_of(holders_ | std::views::values, all_go));
 }
 
 bool Handover::is_over(Instant now) const {
   if (!has_begun()) return false;
-  const auto has_answered = [&](Peer peer) { return asked_.contains(peer) && asked_.at(peer).stays; };
+  const auto has_answered = [&](Peer peer) { return peek(asked_, peer).stays.has_value(); };
   if (takers() >= kTakers || now >= begun_at_ + kLongestWait ||
       std::ranges::all_of(mesh_.members(), has_answered))
     return true;

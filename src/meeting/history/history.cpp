@@ -6,8 +6,6 @@
 namespace tidemesh::meeting {
 namespace {
 
-constexpr Duration kSaySpacing = 500ms;
-constexpr int kSayBurst = 20;
 // A message that its push has missed is found by one of the next few comparisons.
 constexpr Duration kGapsFillWithin = 5s;
 constexpr size_t kComparedAtOnce = 4;  // as many as a fetcher asks
@@ -16,11 +14,6 @@ const Entry* entry_in(const Message& message) {
   if (const auto* pushed = std::get_if<Pushed>(&message)) return &pushed->entry;
   const auto* fetched = std::get_if<Fetched>(&message);
   return fetched ? &fetched->entry : nullptr;
-}
-
-template <typename... Kinds>
-bool is_one_of(const Message& message) {
-  return (std::holds_alternative<Kinds>(message) || ...);
 }
 
 // The section, if any, that the first question of a walk, or its answer, shows to be the same at both ends.
@@ -168,8 +161,7 @@ Result<EntryId> History::say(HistoryMoment at, const std::string& text, const st
   if (!is_plain_text(text, true)) return fail("a message must be plain text, with no control characters");
   const Member& self = mesh_.self();
   if (const Result<> room = check_room(self.id); !room) return tl::unexpected{room.error()};
-  if (!saying_.has(at.now)) return fail("you are sending too fast; wait a moment");
-  saying_.spend(at.now, kSaySpacing, (kSayBurst - 1) * kSaySpacing);
+  if (!saying_.take(at.now)) return fail("you are sending too fast; wait a moment");
   if (parts.empty()) parts.emplace_back();
   EntryId first = 0;
   for (Enclosure& enclosed : parts) {
@@ -236,10 +228,6 @@ std::optional<size_t> History::copies(EntryId id) const {
   return copies ? std::optional{std::min(*copies, Custody::kCopies)} : std::nullopt;
 }
 
-EntryId History::last_caption_by(const PeerId& author) const {
-  return last_captions_.contains(author) ? last_captions_.at(author) : 0;
-}
-
 // The authors of messages are shown how far those have come.
 void History::follow_chain() {
   const keepers::Chain& chain = holdings_.chain();
@@ -270,7 +258,7 @@ bool History::correct_dates(const Correction& correction) {
 }
 
 bool History::handle_receipts(Instant now, Peer from, const Message& message) {
-  if (!is_one_of<AskReceipts, Receipts, PassedOn>(message)) return false;
+  if (!holds_any<AskReceipts, Receipts, PassedOn>(message)) return false;
   if (mesh_.is_outsider(from)) return true;
   if (const auto* ask = std::get_if<AskReceipts>(&message)) custody_.handle(from, *ask);
   if (const auto* receipts = std::get_if<Receipts>(&message)) custody_.handle(now, from, *receipts);
@@ -283,7 +271,7 @@ bool History::handle(Instant now, Peer from, Message& message) {
   if (handle_receipts(now, from, message)) return true;
   const Entry* entry = entry_in(message);
   if (entry ? !is_history(entry->section())
-            : !is_one_of<AskPart, PartHolds, Have, Want, Withheld, TakeOver, TookOver, keepers::Request,
+            : !holds_any<AskPart, PartHolds, Have, Want, Withheld, TakeOver, TookOver, keepers::Request,
                          keepers::Response, AskHead, Head>(message))
     return false;
   if (mesh_.is_outsider(from)) return true;
@@ -363,13 +351,11 @@ void History::review_gaps(Instant now) {
 }
 
 std::vector<PeerId> History::hosts_with_gaps(Instant now) const {
-  std::vector<PeerId> hosts = attendance_.hosts_with_gaps();
-  std::erase_if(hosts, [&](const PeerId& host) {
-    const auto since = batch_gaps_since_.find(host);
-    const bool is_fresh = since != batch_gaps_since_.end() && now < since->second + kGapsFillWithin;
-    return is_fresh || hooks_.account_of(host).of == Quotas::Account::Of::the_removed;
+  return filtered(attendance_.hosts_with_gaps(), [&](const PeerId& host) {
+    const Instant* since = find_in(batch_gaps_since_, host);
+    const bool is_fresh = since != nullptr && now < *since + kGapsFillWithin;
+    return !is_fresh && hooks_.account_of(host).of != Quotas::Account::Of::the_removed;
   });
-  return hosts;
 }
 
 void History::pump(Instant now) {

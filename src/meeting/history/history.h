@@ -87,7 +87,7 @@ class History {
   // How many other members are known to have it on their disks, up to three. Nothing while it is pending.
   std::optional<size_t> copies(EntryId id) const;
   // The last finished caption that this node has taken from that author in this run, or zero.
-  EntryId last_caption_by(const PeerId& author) const;
+  EntryId last_caption_by(const PeerId& author) const { return peek(last_captions_, author); }
   // No more is known to be on its way. Nothing is, from the moment that `absences` has changed.
   bool is_complete(Section section, uint64_t absences) const;
   // The authors whose numbering has had a gap for longer than news takes.
@@ -152,7 +152,7 @@ class History {
   uint64_t changes_ = 0;
   OwnDates own_dates_;
   bool has_spoken_ = false;
-  Allowance saying_;
+  RateLimit saying_{20, 500ms};
   uint64_t said_ = 0;
 };
 

@@ -31,7 +31,7 @@ void Notes::restore(const StillIn& note) {
 bool Notes::is_due(RunTag run, Date date) const {
   if (own_.empty()) return run != RunTag{} || (!restored_.empty() && restored_.back().run != RunTag{});
   const StillIn& last = own_.back();
-  return run != last.run || std::max(date, last.date) - std::min(date, last.date) >= StillIn::kEvery;
+  return run != last.run || apart(date, last.date) >= StillIn::kEvery;
 }
 
 void Notes::add(StillIn note) {

@@ -11,8 +11,6 @@ constexpr Duration kLongestLapse = 4s;
 // On some systems only the date shows a sleep. But then the links fail too, as they do not when it is set.
 constexpr Duration kSleepShowsWithin = 30s;
 constexpr Duration kRestateSpacing = 1s;
-// As for CommonDate: a reading is as old as its letter.
-constexpr int64_t kLeastErrorMs = 5000;
 
 int64_t ms_between(Date earlier, Date later) { return static_cast<int64_t>(later - earlier); }
 
@@ -27,7 +25,7 @@ Instant OwnVisit::links_confirmed_at() const {
 void OwnVisit::look_around(HistoryMoment at, State state) {
   const HistoryMoment last = std::exchange(looked_, at).value_or(at);
   if (mesh_.linked().empty() || at.now > last.now + kLongestLapse) disturbed_at_ = at.now;
-  has_leapt_ |= ms_between(last.own, at.own) - (at.now - last.now) / 1ms > kLeastErrorMs;
+  has_leapt_ |= ms_between(last.own, at.own) - (at.now - last.now) / 1ms > int64_t{kDatesDifferBy};
   const bool may_have_slept = state.may_have_stood_still || at.now > last.now + kLongestLapse;
   if (may_have_slept && at.own > last.own + kLongestAbsence) leap_ = {at.now, last.own, last.date};
   // To have its clock set does not make it long alone.

@@ -28,9 +28,4 @@ void Stubs::remove(Section section, Position position) {
   --size_;
 }
 
-size_t Stubs::count_in_thread(uint64_t thread) const {
-  const auto found = by_thread_.find(thread);
-  return found == by_thread_.end() ? 0 : found->second;
-}
-
 }  // namespace tidemesh::meeting

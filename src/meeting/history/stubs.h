@@ -44,7 +44,7 @@ class Stubs {
   void remove(Section section, Position position);
 
   const Shelf& in(Section section) const { return shelves_[static_cast<size_t>(section)]; }
-  size_t count_in_thread(uint64_t thread) const;
+  size_t count_in_thread(uint64_t thread) const { return peek(by_thread_, thread); }
   size_t size() const { return size_; }
   uint64_t additions() const { return additions_; }
 

@@ -92,11 +92,6 @@ void Transcript::move_answers_to(EntryId message) {
   }
 }
 
-std::span<const EntryId> Transcript::messages_by(const PeerId& author) const {
-  const auto found = by_author_.find(author);
-  return found == by_author_.end() ? std::span<const EntryId>{} : found->second;
-}
-
 std::vector<PeerId> Transcript::authors_with_gaps() const {
   std::vector<PeerId> ids;
   for (const auto& key : with_gaps_) {

@@ -48,7 +48,7 @@ class Transcript {
   bool contains(EntryId message) const { return rows_.contains(message); }
   Place place_of(EntryId message) const { return rows_.at(message).place; }
   const PeerId& author_of(EntryId message) const { return *rows_.at(message).author; }
-  std::span<const EntryId> messages_by(const PeerId& author) const;
+  std::span<const EntryId> messages_by(const PeerId& author) const { return peek(by_author_, author); }
   When date_of(EntryId message) const {
     return dates_.of(message, author_of(message), place_of(message).date);
   }

@@ -32,21 +32,4 @@ BallotBox BallotBox::part(EntryId question, const std::function<bool(EntryId)>& 
   return box;
 }
 
-const TallyPage* BallotBox::page(EntryId id) const {
-  const auto found = pages_.find(id);
-  return found == pages_.end() ? nullptr : &found->second;
-}
-
-const BallotBox::Voters& BallotBox::voters_on(EntryId question) const {
-  static const Voters kNobody;
-  const auto found = by_question_.find(question);
-  return found == by_question_.end() ? kNobody : found->second;
-}
-
-std::span<const BallotBox::Paper> BallotBox::papers_of(EntryId question, const PeerId& voter) const {
-  const Voters& voters = voters_on(question);
-  const auto found = voters.find(voter);
-  return found == voters.end() ? std::span<const Paper>{} : found->second;
-}
-
 }  // namespace tidemesh::meeting

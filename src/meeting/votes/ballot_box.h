@@ -28,16 +28,16 @@ class BallotBox {
   void add(const Entry& entry);
   // The papers on that question, of those batches. They point into this box.
   BallotBox part(EntryId question, const std::function<bool(EntryId)>& has_batch) const;
-  const Voters& voters_on(EntryId question) const;
-  std::span<const Paper> papers_of(EntryId question, const PeerId& voter) const;
+  const Voters& voters_on(EntryId question) const { return peek(by_question_, question); }
+  std::span<const Paper> papers_of(EntryId question, const PeerId& voter) const {
+    return peek(voters_on(question), voter);
+  }
   const std::set<PeerId>& nodes() const { return nodes_; }  // that took any
   uint64_t batches() const { return batches_.size(); }
   bool has_batch(EntryId id) const { return batches_.contains(id); }
-  Date last_taken(EntryId question) const {
-    return last_taken_.contains(question) ? last_taken_.at(question) : 0;
-  }
+  Date last_taken(EntryId question) const { return peek(last_taken_, question); }
   // Null if it is not here.
-  const TallyPage* page(EntryId id) const;
+  const TallyPage* page(EntryId id) const { return find_in(pages_, id); }
   size_t pages() const { return pages_.size(); }
 
  private:

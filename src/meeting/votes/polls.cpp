@@ -76,9 +76,7 @@ Poll poll_of(const Log& log, const Entry& question) {
 }
 
 std::vector<Poll> open_polls(const Log& log) {
-  std::vector<Poll> polls = polls_in(log);
-  std::erase_if(polls, [](const Poll& poll) { return poll.closed.has_value(); });
-  return polls;
+  return filtered(polls_in(log), [](const Poll& poll) { return !poll.closed; });
 }
 
 // In any script, and after any spaces and unseen marks.
@@ -135,10 +133,9 @@ Result<Poll> find_among(const std::vector<Poll>& all, const std::string& id) {
 std::vector<Poll> polls_in(const Log& log) {
   std::vector<Poll> polls;
   for (const Entry& question : log.all<Question>()) polls.push_back(poll_of(log, question));
-  for (const PeerId& chair : log.orders().chairs().all()) {
-    for (const Entry* order : log.orders().void_orders_of(chair)) {
-      if (order->as<Question>() != nullptr && !log.is_hidden(chair)) polls.push_back(poll_of(log, *order));
-    }
+  for (const Entry* order : log.orders().void_orders()) {
+    if (order->as<Question>() != nullptr && !log.is_hidden(order->author))
+      polls.push_back(poll_of(log, *order));
   }
   std::ranges::sort(polls, {}, [](const Poll& poll) { return std::pair{poll.asked, poll.id()}; });
   return polls;

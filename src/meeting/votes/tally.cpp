@@ -8,13 +8,6 @@ namespace {
 // With the rest of the longest close, a page then fits a letter. It names about 60 batches.
 constexpr size_t kPageBytes = 640;
 
-size_t bytes_of(const TallyPage::Row& row) {
-  Bytes bytes;
-  Writer out{bytes};
-  Packer{out}(row);
-  return bytes.size();
-}
-
 }  // namespace
 
 TallyReader::TallyReader(const BallotBox& box, const Outcome& outcome) {
@@ -57,11 +50,11 @@ TallyPage make_tally(const std::map<EntryId, std::vector<TallyPage::Mark>>& mark
   size_t bytes = 0;
   for (const auto& [batch, marks] : marks_by_batch | std::views::reverse) {
     const TallyPage::Row row{batch, marks};
-    if (bytes + bytes_of(row) > kPageBytes) {
+    if (bytes + packed(row).size() > kPageBytes) {
       page = {write(page)};
       bytes = 0;
     }
-    bytes += bytes_of(row);
+    bytes += packed(row).size();
     page.rows.insert(page.rows.begin(), row);
   }
   return page;
