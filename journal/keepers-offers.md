@@ -70,7 +70,7 @@ What could still go:
 - The receipts for orders, about 500 with `OrderCustody`, if blocks listed all orders. A chair on the small side of a cut would then never hear that an order is safe.
 
 Neither is a guess that the keepers replace, and both together would not be enough.
-A second search found no function without a caller, and none of the 18 guesses. **So the goal is missed,** at about 25,500 lines. About 800 of those are working groups and private words, which 374181e1 did not have.
+A second search found no function without a caller, and none of the 18 guesses. **So the goal is missed,** at about 25,500 lines. About 800 of those are working groups and private words, which 374181e1 did not have. [A third search](lines-of-the-record.md) lists every part.
 
 ## How long an answer waits for three copies
 
