@@ -106,7 +106,7 @@ class Member(Listener, Party):
     def __init__(self, r: Room, node: str, talks: bool = True) -> None:
         self.begin_record(node)
         self.talks, self.ticks = talks, 0
-        sh(f"ffmpeg -v error -y -f lavfi -i testsrc2=96x54:r=10:d=1 -c:v libvpx -g 1 -qmin 60 -qmax 63 {node}.ivf")
+        sh(f"ffmpeg -v error -y -f lavfi -i testsrc2=64x36:r=10:d=1 -c:v libvpx -g 1 -crf 63 -b:v 60k {node}.ivf")
         self.pictures = list(ivf_frames(f"{node}.ivf"))
         super().__init__(r, node)
 
