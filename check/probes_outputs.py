@@ -97,6 +97,13 @@ def stream_in(r: Room) -> None:
             is_heard(f"{what}, afterwards")
             process.send_signal(signal.SIGINT)
         ends(what, process, bool(fault))
+    process = publish(camera.address())
+    is_heard("RTSP, again")
+    camera.tears = True
+    given(soon(lambda: camera.has_torn), "no picture has several packets")
+    time.sleep(0.2)
+    process.send_signal(signal.SIGINT)
+    ends("RTSP, Ctrl-C in the middle of a picture", process, 0)
     ends("RTSP, a wrong password", publish(camera.address(KEY)), 1)
 
     srt = "srt://127.0.0.1:9000?passphrase="

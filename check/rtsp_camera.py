@@ -12,11 +12,13 @@ from room import Room
 
 PASSWORD = "p@ss word"
 PORTS = 5020, 5022
+FRAGMENT = 28  # of an H.264 unit, by RFC 6184
 
 
 class RtspCamera:
     def __init__(self, r: Room) -> None:
         self.only_udp, self.is_stalled, self.spoils = False, False, False
+        self.tears, self.has_torn = False, False  # its video stops in the middle of a picture
         self.listener = socket.create_server(("127.0.0.1", 0))
         self.feeds = [socket.socket(type=socket.SOCK_DGRAM) for _ in PORTS]
         for feed, port in zip(self.feeds, PORTS):
@@ -68,8 +70,9 @@ class RtspCamera:
             while True:
                 for feed in select.select(self.feeds, [], [], 1)[0]:
                     track, packet = self.feeds.index(feed), feed.recv(2048)
-                    if not self.is_playing or self.is_stalled:
+                    if not self.is_playing or self.is_stalled or self.has_torn and track == 0:
                         continue
+                    self.has_torn |= self.tears and track == 0 and packet[12] & 0x1f == FRAGMENT and packet[1] < 0x80
                     packet = packet[:14] + packet[:13:-1] if self.spoils and track == 0 else packet
                     with self.lock, contextlib.suppress(OSError):
                         if self.ways[track]:

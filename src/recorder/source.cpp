@@ -42,7 +42,8 @@ Result<> Source::read(const Take& take) {
   const Av<AVPacket> packet{av_packet_alloc()};
   const int status = av_read_frame(format_, packet.get());
   if (status == AVERROR(EAGAIN)) return {};
-  if (status < 0) return fail("it has ended or broken off");
+  // A wait that is ended hands over the part of a picture that had come, which would pass for damage.
+  if (status < 0 || give_up_()) return fail("it has ended or broken off");
   const AVStream& stream = *format_->streams[packet->stream_index];
   const AVMediaType type = stream.codecpar->codec_type;
   if ((type != AVMEDIA_TYPE_VIDEO && type != AVMEDIA_TYPE_AUDIO) || packet->size == 0) return {};
