@@ -45,6 +45,12 @@ constexpr ptrdiff_t kMostWithholders = 4;
 
 }  // namespace
 
+// Whoever sends the frames.
+bool SecondOpinions::misses_anyway() const {
+  return context_.usual_loss >= kMostUsualLoss || context_.downlink.is_crowded() ||
+         context_.health().strain() > 0 || all_are_late();
+}
+
 // One that owns to being late or overloaded loses its viewers by its price. And no other would do better if
 // this node is the one that is short of room.
 bool SecondOpinions::has_excuse(const StreamRoute& stream) const {
@@ -77,9 +83,7 @@ SecondOpinions::Lack SecondOpinions::lack_of(Instant now, const StreamRoute& str
   const Duration quiet_for = now - std::max({stream.done_at, upstream.live_since, upstream.out_of_touch_at});
   if (quiet_for > kSurelyQuietAfter) return Lack::all;
   const bool across_cut = context_.cut_off || now < upstream.claimed_cut_at + kCutTestedWithin;
-  const bool has_room = !across_cut && upstream.feed.quote.relays_load <= 1 &&
-                        context_.usual_loss < kMostUsualLoss && !context_.downlink.is_crowded() &&
-                        context_.health().strain() == 0 && !all_are_late() &&
+  const bool has_room = !across_cut && upstream.feed.quote.relays_load <= 1 && !misses_anyway() &&
                         stream.age + stream.uncertainty + kLateMargin < context_.deadline;
   if (!has_room || stream.next_frame == 0 || stream.layers_needed() < kAllLayers) return Lack::none;
   // If one upstream after another has let it down, it is this node that is at fault.
@@ -104,6 +108,8 @@ void SecondOpinions::review(Instant now) {
       upstream.excused_since = now;
     // It may be a lie, so saying it again soon gains no more time.
     if (upstream.feed.crossed && now > upstream.claimed_cut_at + kAvoidedFor) upstream.claimed_cut_at = now;
+    // Or the end of an overload would convict every gateway of the frames that it cost.
+    if (misses_anyway()) upstream.shortfall = {};
     relent_if_no_better_off(now, stream);
     const Lack lack = lack_of(now, stream);
     if (lack == Lack::none) {
@@ -198,7 +204,7 @@ void SecondOpinions::ask(Instant now, std::vector<Quiet::Entry> streams) {
 }
 
 bool SecondOpinions::is_flowing(Instant now, const StreamRoute& stream, FrameNumber from) const {
-  const bool has_all = stream.upstream && stream.upstream->shortfall.is_slight();
+  const bool has_all = stream.upstream && stream.upstream->shortfall.is_slight() && !misses_anyway();
   const bool does_better = stream.own() ? context_.uplink.load <= 1 : from > 0 || has_all;
   return does_better && now < stream.done_at + kFlowingWithin &&
          stream.next_frame >= uint64_t{from} + kLeastAhead;

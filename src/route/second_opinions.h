@@ -26,6 +26,7 @@ class SecondOpinions {
   Lack lack_of(Instant now, const StreamRoute& stream) const;
   // An upstream that sends nothing is then left all the same, but is not held to have cheated.
   bool all_are_late() const { return context_.governor().shared_lateness() > kTooLateToJudge; }
+  bool misses_anyway() const;
   ptrdiff_t withholders() const {
     return std::ranges::count(context_.peer_health().marks(), PeerMark::withholder, &PeerHealth::Entry::mark);
   }

@@ -29,8 +29,6 @@ endfunction()
 known_unlucky_call(half-lost limits/half-lost "MISSED rate_kbps from 10 to 26 s was 3")
 known_unlucky_call(one-near-anchor nasty/one-near-anchor "MISSED served_pairs from 15 to 30 s was 0[.]9[5-7]")
 known_unlucky_call(bucket-relapse outages/bucket-relapse "MISSED rate_kbps from 36 to 61 s was 1[5-9]")
-# See journal/bug-phone-takes-a-far-gateway.md.
-known_unlucky_call(shock-75 overload/shock-75 "MISSED on_time from 27 to 29 s was 0[.]98")
 
 # These fail on about one timing in six, each by one narrow miss: see journal/bug-seven-unlucky-timings.md.
 function(known_near_miss name miss)

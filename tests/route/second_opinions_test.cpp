@@ -148,6 +148,38 @@ TEST_F(AClaimedCut, ThatIsFalseGainsOnlyAFewSecondsHoweverOftenItIsMade) {
   EXPECT_TRUE(has_withheld(2));
 }
 
+// Frames come again, and many were missed while this node's own line lost a fifth of everything.
+struct ASpellOfLoss : AClaimedCut {
+  ASpellOfLoss() {
+    stream.upstream->feed.crossed = false;
+    context->usual_loss = 0.2f;
+    wait(1s, {3, 4});
+  }
+};
+
+TEST_F(ASpellOfLoss, IsNotHeldAgainstTheGatewayOnceItIsOver) {
+  context->usual_loss = 0;
+  wait(5s, {3, 4});
+  EXPECT_FALSE(has_withheld(2));
+  EXPECT_FALSE(context->avoids(stream, peer(2)));
+}
+
+TEST_F(ASpellOfLoss, DoesNotCoverFramesThatAreKeptBackAfterIt) {
+  context->usual_loss = 0;
+  for (const FrameNumber number : {150u, 199u}) stream.upstream->shortfall.add(number, number - 10);
+  wait(5s, {3, 4});
+  EXPECT_TRUE(has_withheld(2));
+}
+
+TEST_F(ASpellOfLoss, MakesThisNodeNoWitnessAgainstOtherGateways) {
+  context->outbox.clear();
+  opinions.handle_quiet(now(), peer(3), {{{stream.id, 0}}});
+  EXPECT_TRUE(context->outbox.empty());
+  context->usual_loss = 0;
+  opinions.handle_quiet(now(), peer(3), {{{stream.id, 0}}});
+  EXPECT_EQ(context->outbox.size(), 1u);
+}
+
 TEST(AShortfall, IsGraveOnlyIfFramesKeepFailingToCome) {
   const auto ever_grave = [](auto comes) {
     Shortfall shortfall;
