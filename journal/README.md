@@ -240,7 +240,7 @@ All the other entries follow, by subject.
 - [eased-tests](eased-tests.md): what became of each test that was eased, and each promise that was narrowed.
 - [open-bugs](open-bugs.md): the figures and seeds behind the manual's known issues.
 - [threat-model](threat-model.md): each attack, what stops it, and its test.
-- [bug-phone-takes-a-far-gateway](bug-phone-takes-a-far-gateway.md): why `overload/shock-75` fails on its own timing.
+- [bug-phone-takes-a-far-gateway](bug-phone-takes-a-far-gateway.md): the end of an overload convicted honest gateways.
 - [bug-seven-unlucky-timings](bug-seven-unlucky-timings.md): seven tests that a change of timing turned red, and a probe that played frames late.
 - [lowered-figures](lowered-figures.md): each mean that was lowered in the scoreboard's table, with its cause.
 - [scoreboard](scoreboard.md): a table of figures over several seeds, in place of marks on the wording of reports.
