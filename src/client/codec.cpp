@@ -67,6 +67,7 @@ void fields(Coder& code, M& m) {
   else if constexpr (Is<M, TargetRate>)        code(m.rate);
   else if constexpr (Is<M, FrameRateLimit>)    code(m.per_second);
   else if constexpr (Is<M, FrameSizeLimit>)    code(m.bytes);
+  else if constexpr (Is<M, ThumbnailOnly>)     code(m.on);
   else if constexpr (Is<M, InvitationText>)    code(m.text);
   else if constexpr (Is<M, ClockReading>)      code(m.now);
   else if constexpr (Is<M, Attendance>)        code(m.csv);

@@ -279,11 +279,16 @@ struct UnknownSpeech {
   std::optional<Instant> end;  // that of the request
   std::vector<UnknownSpan> spans;
 };
+// Nobody watches this client's video, so it need publish only its thumbnail. When that ends, a key frame is
+// due.
+struct ThumbnailOnly {
+  bool on = false;
+};
 
-using Notice =
-    std::variant<Welcome, Refused, Published, Frame, MissedFrames, TargetRate, KeyFrameWanted, MembersChanged,
-                 Members, Status, InvitationText, ClockReading, Done, MeetingState, Chat, Attendance,
-                 ThumbnailKeyWanted, FrameRateLimit, Overview, GuestState, Captions, Transfer, FileData,
-                 GuestPast, Removed, FrameSizeLimit, Words, GuestRoom, RoomSpeech, UnknownSpeech>;
+using Notice = std::variant<Welcome, Refused, Published, Frame, MissedFrames, TargetRate, KeyFrameWanted,
+                            MembersChanged, Members, Status, InvitationText, ClockReading, Done, MeetingState,
+                            Chat, Attendance, ThumbnailKeyWanted, FrameRateLimit, Overview, GuestState,
+                            Captions, Transfer, FileData, GuestPast, Removed, FrameSizeLimit, Words,
+                            GuestRoom, RoomSpeech, UnknownSpeech, ThumbnailOnly>;
 
 }  // namespace tidemesh::api

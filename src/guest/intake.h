@@ -5,6 +5,7 @@
 #include "coding/stripe.h"
 #include "control/camera_rate.h"
 #include "control/key_frames.h"
+#include "control/video_pause.h"
 #include "guest/head_start.h"
 #include "guest/held_frames.h"
 #include "guest/messages.h"
@@ -42,8 +43,7 @@ class Intake {
   Rate thumbnail;
   bool microphone = false;
   std::optional<CameraRate> rate;  // while its camera has a place
-  Instant watched_at = kLongAgo;   // its video, or when that began
-  bool is_thumbnail_only = false;
+  VideoPause pause;
   std::map<Track, KeyFrameLimiter> key_frames;
   Instant key_frame_overdue_at = kNever;  // one of its video that was asked for before its lane was in use
   stripe::Receiver symbols;

@@ -11,8 +11,6 @@ using meeting::Hosting;
 // an encoder may overshoot it by a fifth.
 constexpr Rate kMostForCamera = Rate::from_kbps(2500);
 constexpr Rate kUsualCeiling = Rate::from_kbps(400);
-// A new camera's video has by then shown what its line carries.
-constexpr Duration kUnwatchedFor = 3s;
 constexpr Rate kPolicedCamera = Rate::from_kbps(3000 / Policer::kTolerance);
 
 }  // namespace
@@ -56,8 +54,7 @@ void Guests::follow_tracks(Instant now, GuestId id, Guest& guest) {
   const bool microphone = may_send(guest, Track::speech);
   if (camera && !intake.rate) {
     intake.rate.emplace(*intake.camera, intake.camera->max, now);
-    intake.watched_at = now;
-    intake.is_thumbnail_only = false;
+    intake.pause = VideoPause{now};
   }
   if (!camera && intake.rate) {
     intake.rate.reset();
@@ -91,20 +88,18 @@ void Guests::steer_camera(Instant now, GuestId id, Guest& guest) {
   if (const Rate small = intake.thumbnail; small > Rate{})
     delivery_.steer_guests_camera(other_size(stream), small, {small, small});
 
-  if (limit.is_watched || streams_.contains(stream) || intake.thumbnail == Rate{}) intake.watched_at = now;
-  const bool was_thumbnail_only = intake.is_thumbnail_only;
-  intake.is_thumbnail_only |= now > intake.watched_at + kUnwatchedFor;
+  const bool was_paused = intake.pause.is_on();
+  intake.pause.update(now, limit.is_watched || streams_.contains(stream) || intake.thumbnail == Rate{});
   std::vector<KeyWanted> keys;
   for (const Track size : {Track::video, Track::thumbnail}) {
     // A guest's key frames have the least time to spare, and so are missed by the most.
     KeyFrameLimiter& limiter =
         intake.key_frames.try_emplace(size, context_.deadline, /*follows_up=*/true).first->second;
-    // Video begins again with its key frame, which waits for all who have turned to it together.
-    const bool resumes = size == Track::video && intake.is_thumbnail_only && intake.watched_at == now;
+    const bool resumes = size == Track::video && intake.pause.should_end(now);
     if (delivery_.poll_guests_key_request(stream_of(guest.run, size)) || resumes) limiter.request();
     if (!limiter.poll(now)) continue;
     keys.push_back({size});
-    if (resumes) intake.is_thumbnail_only = false;
+    if (resumes) intake.pause.end();
     if (size == Track::video && intake.uplink.is_opening(now))
       intake.key_frame_overdue_at = now + context_.deadline;
   }
@@ -117,9 +112,8 @@ void Guests::steer_camera(Instant now, GuestId id, Guest& guest) {
   const bool has_new_target = rate.poll_target().has_value();
   const bool has_new_size =
       !intake.uplink.is_opening(now) && rate.poll_frame_size(intake.uplink.capacity(), context_.deadline);
-  if (rate.poll_frame_rate() || has_new_target || has_new_size ||
-      was_thumbnail_only != intake.is_thumbnail_only)
-    tell(id, Target{rate.target(), rate.frame_rate(), rate.frame_size(), intake.is_thumbnail_only});
+  if (rate.poll_frame_rate() || has_new_target || has_new_size || was_paused != intake.pause.is_on())
+    tell(id, Target{rate.target(), rate.frame_rate(), rate.frame_size(), intake.pause.is_on()});
   for (const KeyWanted key : keys) tell(id, key);
 }
 

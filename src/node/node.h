@@ -103,6 +103,8 @@ class Node {
   void keep_speech(Instant now, bool keeps);
   // For those: what no tally covers before `end`, which hurries them. With no end, only what is overdue.
   std::vector<UnknownSpan> unknown_speech(Instant now, std::optional<Instant> end = std::nullopt);
+  // Whether any member or guest takes this node's camera in full.
+  bool is_video_watched() const;
   void watch(Instant now, Watch watch);
   void request_key_frame(Instant now, const PeerId& source);
   void set_cap(Instant now, std::optional<Rate> cap);

@@ -63,6 +63,11 @@ void Node::set_thumbnail(Instant now, Rate rate) {
   if (thumbnail.sent) p.rates->set_thumbnail(rate);
 }
 
+bool Node::is_video_watched() const {
+  const Parts& p = *parts_;
+  return p.delivery->rate_limit().is_watched || contains(p.guests->wanted(), own_stream(Track::video));
+}
+
 void Node::set_microphone(Instant now, bool on) {
   parts_->track(Track::speech).on = on;
   parts_->follow_track(now, Track::speech);

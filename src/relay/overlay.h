@@ -38,7 +38,7 @@ class Overlay : public Delivery {
   bool handed_over() const override { return router_.handed_over(); }
 
   void set_rate(Track own, Rate following, RateRange range) override;
-  RateLimit rate_limit() const override { return router_.fair_rates().limit(); }
+  RateLimit rate_limit() const override;
   std::optional<Rate> rate_of(StreamId stream) const override;
   void set_layers(StreamId stream, uint8_t layers) override;
   std::optional<double> room() const override { return router_.fair_rates().room(); }

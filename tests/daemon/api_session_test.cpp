@@ -182,6 +182,40 @@ TEST_F(SessionTest, AThumbnailGoesWithItsCamera) {
   EXPECT_TRUE(publishes());
 }
 
+TEST(ACamera, WithAThumbnailIsToldToPauseItsVideoForAsLongAsNobodyWatchesThat) {
+  test::Gathering all{2};
+  Hub hub{all[0], {.now = [&] { return all.now; }, .on_request = [] {}, .leave = [] {}}};
+  Application page{hub}, recorder{hub};
+  const auto told_in = [&](Duration time) {
+    for (const Instant end = all.now + time; all.now < end; all.run_for(20ms)) hub.flush();
+    std::vector<bool> told;
+    for (const api::ThumbnailOnly each : page.read_only<api::ThumbnailOnly>()) told.push_back(each.on);
+    return told;
+  };
+  page.send(api::SetCamera{kRange});
+  EXPECT_THAT(told_in(5s), IsEmpty()) << "it has no thumbnail";
+
+  page.send(api::SetThumbnail{kUsualThumbnailRate});
+  EXPECT_THAT(told_in(2s), IsEmpty());
+  const Watch small{.cameras = {all[0].id()}, .takes_thumbnails = true, .small = {all[0].id()}};
+  all[1].watch(all.now, small);
+  EXPECT_THAT(told_in(2s), ElementsAre(true));
+
+  all[1].watch(all.now, Watch{{all[0].id()}});
+  EXPECT_THAT(told_in(500ms), ElementsAre(false));
+  EXPECT_THAT(told_in(10s), IsEmpty());
+  all[1].watch(all.now, small);
+  EXPECT_THAT(told_in(10s), ElementsAre(true));
+
+  recorder.send(Watch{{all[0].id()}});
+  EXPECT_THAT(told_in(500ms), ElementsAre(false));
+  recorder.send(Watch{});
+  EXPECT_THAT(told_in(4s), ElementsAre(true));
+
+  page.send(api::SetCamera{});
+  EXPECT_THAT(told_in(500ms), ElementsAre(false));
+}
+
 TEST_F(SessionTest, AnotherClientCanNeitherStopAThumbnailNorPublishToIt) {
   Application page{hub}, other{hub};
   const auto publishes = [&](Application& client) {

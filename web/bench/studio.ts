@@ -110,9 +110,8 @@ export function watchPictures(selector: string): void {
   read();
 }
 
-/** Notes when each beep leaves the loudspeaker. */
-export async function listenForBeeps(): Promise<void> {
-  const context = window.ear!.context as AudioContext;
+/** Notes when each beep leaves the loudspeaker. It follows the page to any new context. */
+export function listenForBeeps(): void {
   const detector = `registerProcessor("beeps", class extends AudioWorkletProcessor {
     last = 0;
     process([[samples = []]]) {
@@ -122,15 +121,20 @@ export async function listenForBeeps(): Promise<void> {
       return true;
     }
   })`;
-  await context.audioWorklet.addModule(
-    URL.createObjectURL(new Blob([detector], { type: "text/javascript" })),
-  );
-  const node = new AudioWorkletNode(context, "beeps", { numberOfOutputs: 0 });
-  window.ear!.connect(node);
+  async function listenAt(ear: AnalyserNode): Promise<void> {
+    const context = ear.context as AudioContext;
+    await context.audioWorklet.addModule(
+      URL.createObjectURL(new Blob([detector], { type: "text/javascript" })),
+    );
+    const node = new AudioWorkletNode(context, "beeps", { numberOfOutputs: 0 });
+    ear.connect(node);
+    node.port.onmessage = ({ data: seconds }) => {
+      const { contextTime, performanceTime } = context.getOutputTimestamp();
+      const shown = Date.now() - performance.now() + performanceTime! + (seconds - contextTime!) * 1000;
+      window.beeps.push({ made: Math.floor(shown / 1000) * 1000, shown });
+    };
+  }
+  let heard: AnalyserNode | undefined;
   window.beeps = [];
-  node.port.onmessage = ({ data: seconds }) => {
-    const { contextTime, performanceTime } = context.getOutputTimestamp();
-    const shown = Date.now() - performance.now() + performanceTime! + (seconds - contextTime!) * 1000;
-    window.beeps.push({ made: Math.floor(shown / 1000) * 1000, shown });
-  };
+  setInterval(() => window.ear !== heard && void listenAt((heard = window.ear!)), 100);
 }

@@ -9,6 +9,7 @@ import { installOddDevices } from "./harness/odd_devices";
 import { startPair } from "./harness/nodes";
 import { eventually } from "./harness/patience";
 import { hears } from "./harness/senses";
+import { assertSpanishAndWhole, spanishPhone } from "./harness/spanish";
 
 /** How the red and blue halves of Ada's picture lie, and its shape. */
 const layoutAt = (page: Page) =>
@@ -179,5 +180,22 @@ test("devices", async (t) => {
     await notice.waitFor();
     await setMuted(false);
     await notice.waitFor({ state: "detached" });
+  });
+
+  await t.test("their faults are told in Spanish on a phone, which a keyboard can work", async () => {
+    await ada.close();
+    const phone = await spanishPhone(browser);
+    await phone.addInitScript(installOddDevices);
+    await phone.goto(host.page);
+    await phone.evaluate(() => window.odd.lacks.push("video", "audio"));
+    await phone.locator("#name").fill(ADA.name);
+    await phone.keyboard.press("Enter");
+    for (const key of ["m", "v"]) await phone.locator("#stage").press(key);
+    for (const notice of ["Su cámara no llega", "Nadie puede oírle"])
+      await phone.getByText(notice).first().waitFor();
+    await assertSpanishAndWhole(phone, `${ADA.name} Ben`);
+    await phone.keyboard.press("d");
+    await phone.getByLabel("Micrófono", { exact: true }).waitFor();
+    await assertSpanishAndWhole(phone, `${ADA.name} Ben`);
   });
 });

@@ -5,6 +5,7 @@ import { test } from "node:test";
 import { SizeChoice } from "../src/capture/size_choice";
 import { Cadence, PIXELS } from "../src/capture/video_plan";
 import { Backlog } from "../src/play/backlog";
+import { BufferChoice, REVIEW_MS } from "../src/play/buffer_choice";
 import { Decoding, opusMs } from "../src/speech/opus";
 import { OutputClock } from "../src/play/output_clock";
 import { type Allowance, type Demand, Shedder, UNLIMITED } from "../src/play/shedder";
@@ -66,6 +67,33 @@ test("all comes back once another program has let go of the processor", () => {
 test("a computer that stays too slow is tried only a few times in an hour", () => {
   const changes = play(FORTY, 3600, ({ tiles }) => (tiles > 16 ? 40 : 3));
   assert.ok(changes.filter(({ tiles }) => tiles > 16).length <= 10);
+});
+
+/** The seconds at which the loudspeaker changes its buffer, beginning with the small one. */
+function bufferChanges(seconds: number, dryMs: (at: number, isSmall: boolean) => number, shedsUntil = 0) {
+  const [choice, changes] = [new BufferChoice(), [] as number[]];
+  for (let at = 0; at < seconds; at += REVIEW_MS / 1000) {
+    const wasSmall = choice.isSmall;
+    choice.review(1000 * at, dryMs(at, wasSmall), at < shedsUntil);
+    if (choice.isSmall !== wasSmall) changes.push(at);
+  }
+  return changes;
+}
+
+test("the small audio buffer comes back soon after each dry spell, and after the page has ceased to shed", () => {
+  assert.deepEqual(
+    bufferChanges(600, (at) => (at === 4 || at === 300 ? 40 : 5)),
+    [4, 16, 300, 312],
+  );
+  assert.deepEqual(
+    bufferChanges(600, () => 0, 100),
+    [0, 110],
+  );
+});
+
+test("a computer that always lets the small audio buffer run dry is given it only a few times in an hour", () => {
+  const changes = bufferChanges(3600, (_, isSmall) => (isSmall ? 50 : 0));
+  assert.ok(changes.length <= 20, String(changes));
 });
 
 /** Who is shown in turn, if each speaks in these spans of seconds. */

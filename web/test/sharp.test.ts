@@ -15,6 +15,7 @@ import { ADA, BEN, button, enter, launch, openTab, recordDevices } from "./harne
 import { execute, program, scratchFolder, startPair, stop } from "./harness/nodes";
 import { eventually, PATIENCE_MS } from "./harness/patience";
 import { hears, hearsNobody } from "./harness/senses";
+import { assertSpanishAndWhole, spanishPhone } from "./harness/spanish";
 import { Tap } from "./harness/tap";
 
 const FRAME_SIZE = 26;
@@ -161,5 +162,23 @@ test("a speaker", async (t) => {
     await ben.locator('#large .screen[data-picture="sharp"] canvas').first().waitFor();
     await ben.locator('#grid [data-picture="live"]').waitFor();
     await hearsNobody(ben);
+  });
+
+  await t.test("can share a clip in Spanish, by keyboard and at a phone's width", async () => {
+    await ada.close();
+    const phone = await spanishPhone(browser);
+    await phone.addInitScript(installClip, CLIP.hertz);
+    await phone.goto(host.page);
+    await phone.locator("#name").fill(ADA.name);
+    await phone.keyboard.press("Enter");
+    await phone.locator("#stage").press("s");
+    await phone.evaluate(() => (window.tab.plays = true));
+    await button(phone, "Enviar con fluidez").waitFor();
+    await assertSpanishAndWhole(phone, `${ADA.name} ${BEN.name}`);
+    await button(phone, "Enviar con fluidez").press("Enter");
+    await showsLines(ben, "#large .screen", 360);
+    await phone.evaluate(() => (window.tab.sounds = true));
+    await phone.getByText("Todos oyen la pestaña que comparte").waitFor();
+    await assertSpanishAndWhole(phone, `${ADA.name} ${BEN.name}`);
   });
 });

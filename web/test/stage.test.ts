@@ -23,6 +23,8 @@ declare global {
     mostTiles: number;
     /** The lines of each picture that an encoder has been given. */
     encoded: number[];
+    /** For how long the loudspeaker says that it has run dry, and whether each context asked for the smallest buffer. */
+    buffers: { drySeconds: number; small: boolean[] };
   }
 }
 
@@ -59,6 +61,25 @@ function noteEncodedLines(): void {
     override encode(...given: Parameters<VideoEncoder["encode"]>): void {
       window.encoded.push(this.lines);
       super.encode(...given);
+    }
+  };
+}
+
+/** Runs in the page. Its loudspeaker runs dry only when the test says so, however busy the test's own machine is. */
+function installSteadyLoudspeaker(): void {
+  window.buffers = { drySeconds: 0, small: [] };
+  window.AudioContext = class extends AudioContext {
+    origin = 0;
+    constructor(options: AudioContextOptions = {}) {
+      super(options);
+      window.buffers.small.push(options.latencyHint === 0);
+      const get = () => ({ underrunDuration: window.buffers.drySeconds });
+      Object.defineProperty(this, "playbackStats", { get });
+    }
+    override getOutputTimestamp(): AudioTimestamp {
+      const { contextTime = 0, performanceTime = 0 } = super.getOutputTimestamp();
+      if (contextTime > 0) this.origin ||= performanceTime - 1000 * contextTime;
+      return { contextTime, performanceTime: this.origin + 1000 * contextTime };
     }
   };
 }
@@ -195,19 +216,60 @@ test("among fourteen cameras", async (t) => {
     await page.close();
   });
 
-  await t.test("a guest whom nobody watches large encodes only a thumbnail", async () => {
-    const guest = await openTab(browser);
-    await guest.addInitScript(noteEncodedLines);
-    await enter(guest, link, "Gil");
-    await guest.keyboard.press("v");
-    await guest.waitForFunction(
-      () => window.encoded.length >= 90 && !window.encoded.slice(-90).includes(360),
-    );
-    await guest.keyboard.press("h");
-    await guest.getByText("Your video goes out at").waitFor();
-    await guest.getByText("gives no picture").first().waitFor({ state: "detached" });
-    await guest.close();
-  });
+  await t.test(
+    "whoever is not watched large encodes only a thumbnail, until somebody pins them",
+    async () => {
+      const viewer = await openTab(browser);
+      await enter(viewer, address, "Zoe");
+      for (const [name, way] of [
+        ["Gil", link],
+        ["Mia", offices[1]!.page],
+      ] as const) {
+        const sender = await openTab(browser);
+        await sender.addInitScript(noteEncodedLines);
+        await enter(sender, way, name);
+        await sender.keyboard.press("v");
+        await sender.waitForFunction(
+          () => window.encoded.length >= 60 && !window.encoded.slice(-60).includes(360),
+        );
+        await sender.keyboard.press("h");
+        await sender.getByText("Your video goes out at").waitFor();
+        await sender.getByText("gives no picture").first().waitFor({ state: "detached" });
+        await button(viewer, `Pin ${name}`).click();
+        await viewer.waitForFunction(
+          () => document.querySelector<HTMLVideoElement>("#large video")!.videoHeight > 180,
+        );
+        await button(viewer, `Pin ${name}`).click();
+        await sender.close();
+      }
+      await viewer.close();
+    },
+  );
+
+  await t.test(
+    "a loudspeaker that has run dry gets the usual buffer, and then the small one again",
+    async () => {
+      const listener = await openTab(browser);
+      await listener.addInitScript(installSteadyLoudspeaker);
+      await enter(listener, address, "Zoe");
+      twelfth.talks = true;
+      const playsBy = async (small: boolean[]) => {
+        await eventually(`the buffers were ${small}`, async () => {
+          if (small.length === 2) await listener.evaluate(() => (window.buffers.drySeconds += 0.1));
+          return String(await listener.evaluate(() => window.buffers.small)) === String(small);
+        });
+        const isSmall = () =>
+          listener.evaluate(() => (window.ear!.context as AudioContext).baseLatency < 0.005);
+        await eventually(
+          "the note is heard by it",
+          async () => (await isSmall()) === small.at(-1) && Math.abs((await pitch(listener)) - HERTZ) < 15,
+        );
+      };
+      for (const small of [[true], [true, false], [true, false, true]]) await playsBy(small);
+      twelfth.talks = false;
+      await listener.close();
+    },
+  );
 
   await t.test(
     "a phone in Spanish has both views, says when it is busy, and fetches nothing behind a panel",
@@ -219,11 +281,11 @@ test("among fourteen cameras", async (t) => {
       await phone.keyboard.press("Enter");
       await phone.locator('#large [data-picture="live"]').waitFor();
       await button(phone, "Más").click();
-      await assertSpanishAndWhole(phone, "Ada Zoe Gil Gus Camera Office");
+      await assertSpanishAndWhole(phone, "Ada Zoe Gil Gus Mia Camera Office");
       await button(phone, "Galería").click();
       await phone.evaluate(() => (window.mostTiles = 6));
       await phone.getByText("Este equipo está ocupado: la página muestra menos cámaras").waitFor();
-      await assertSpanishAndWhole(phone, "Ada Zoe Gil Gus Camera Office");
+      await assertSpanishAndWhole(phone, "Ada Zoe Gil Gus Mia Camera Office");
       await button(phone, "Chat").click();
       await watches(0, 0);
     },

@@ -43,6 +43,7 @@ constexpr Duration kInvitationPatience = 4s;  // the client library waits for fi
 ApiSession::ApiSession(Hub& hub, std::function<void()> on_output)
     : hub_(hub),
       on_output_(std::move(on_output)),
+      pause_(hub.host().now()),
       guests_(std::make_unique<LocalGuests>(hub.node())),
       files_(hub.node().files()) {
   hub_.add(*this);
@@ -458,7 +459,18 @@ bool ApiSession::has_been_told_chat() const {
 
 bool ApiSession::stalled() const { return output_.size() >= kStalledBytes; }
 
+void ApiSession::pause_unwatched_video() {
+  const Instant now = hub_.host().now();
+  const bool was_on = pause_.is_on();
+  pause_.update(now, thumbnail_ == Rate{} || !hub_.publishes(*this, Track::video) || hub_.is_video_watched());
+  if (!pause_.should_end(now)) first_key_frame_ = KeyFrameLimiter{hub_.node().deadline()};
+  if (pause_.should_end(now)) first_key_frame_.request();
+  if (first_key_frame_.poll(now)) pause_.end();
+  if (pause_.is_on() != was_on && !ended_) pass_on(api::ThumbnailOnly{pause_.is_on()});
+}
+
 void ApiSession::flush() {
+  pause_unwatched_video();
   notice_frozen_player();
   if (owed_unknown_ && !stalled() && owed_misses_.empty()) reply(*std::exchange(owed_unknown_, std::nullopt));
   release_frames();

@@ -6,6 +6,8 @@
 #include <memory>
 
 #include "client/codec.h"
+#include "control/key_frames.h"
+#include "control/video_pause.h"
 #include "daemon/api/answer.h"
 #include "daemon/api/attendance_answers.h"
 #include "daemon/api/held_frames.h"
@@ -108,6 +110,7 @@ class ApiSession {
   void give_invitations();
   Result<> ask_for_attendance(AttendanceAnswers::Asked asked);
   void give_attendance();
+  void pause_unwatched_video();
   void notice_frozen_player();
   void skip_own_speech(uint32_t frames);
   void go_on_with_files();
@@ -128,6 +131,8 @@ class ApiSession {
   bool ended_ = false;
   std::optional<Watch> watch_;  // a client that has sent none is sent no frames, not even speech
   Rate thumbnail_;
+  VideoPause pause_;
+  KeyFrameLimiter first_key_frame_;     // after a pause
   std::optional<AudienceId> believed_;  // a client that has not said follows its node
   Instant playback_due_ = kNever;       // once the client has said how well it plays
   bool tallies_ = false;

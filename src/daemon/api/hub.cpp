@@ -99,6 +99,16 @@ bool Hub::publishes(const ApiSession& session, Track track) const {
   return publishers_[slot(track)] == &session;
 }
 
+bool Hub::is_echoed_to(const ApiSession& session, const ApiSession* publisher) const {
+  return &session != publisher && session.watch() && contains(session.watch()->cameras, node_.id());
+}
+
+bool Hub::is_video_watched() const {
+  return node_.is_video_watched() || std::ranges::any_of(sessions_, [this](const ApiSession* session) {
+           return is_echoed_to(*session, publishers_[slot(Track::video)]);
+         });
+}
+
 Status Hub::status_for(const ApiSession& session) const {
   const auto is_others = [&](Track track) { return publishers_[slot(track)] && !publishes(session, track); };
   Status told = status();
@@ -124,9 +134,7 @@ void Hub::echo(const ApiSession& publisher, const api::Publish& published, Insta
   // A frame that is refused, as for its rate, may keep its number.
   const FrameNumber expected = std::exchange(next_echo_[static_cast<size_t>(published.track)], number + 1);
   for (ApiSession* session : sessions_) {
-    if (session == &publisher || published.track == Track::thumbnail || !session->watch() ||
-        !contains(session->watch()->cameras, node_.id()))
-      continue;
+    if (published.track == Track::thumbnail || !is_echoed_to(*session, &publisher)) continue;
     if (expected < number)
       session->deliver(MissedFrames{node_.id(), node_.own_stream(published.track), expected, number - 1});
     session->deliver(PlayFrame{node_.id(),

@@ -54,6 +54,8 @@ class Hub {
   Result<> set_camera(ApiSession& session, std::optional<RateRange> range);
   Result<> set_microphone(ApiSession& session, bool on);
   bool publishes(const ApiSession& session, Track track) const;
+  // In full, by anybody but the client that publishes it.
+  bool is_video_watched() const;
   bool holds_flag(const ApiSession& session, meeting::Signal::Kind kind) const {
     return flags_.contains(kind) && flags_.at(kind).contains(&session);
   }
@@ -98,6 +100,7 @@ class Hub {
 
  private:
   Result<> claim(ApiSession& session, Track track, bool on);
+  bool is_echoed_to(const ApiSession& session, const ApiSession* publisher) const;
   void signal_flag(meeting::Signal::Kind kind);
   ActionReply once_saved(ActionReply::Outcome outcome, const char* unsaved);
   ActionReply once_orders_are_kept(ActionReply::Outcome outcome, const char* unsaved);

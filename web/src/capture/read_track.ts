@@ -120,11 +120,14 @@ export async function readSound(
 
 /** A voice may be on any one channel, if the browser has kept several. */
 export function mixDown(sound: AudioData): Float32Array<ArrayBuffer> {
-  const [mix, channel] = [new Float32Array(sound.numberOfFrames), new Float32Array(sound.numberOfFrames)];
-  for (let planeIndex = 0; planeIndex < sound.numberOfChannels; planeIndex++) {
-    sound.copyTo(channel, { planeIndex, format: "f32-planar" });
-    channel.forEach((sample, i) => (mix[i]! += sample / sound.numberOfChannels));
-  }
+  const channelAt = (planeIndex: number) => {
+    const samples = new Float32Array(sound.numberOfFrames);
+    sound.copyTo(samples, { planeIndex, format: "f32-planar" });
+    return samples;
+  };
+  const mix = channelAt(0);
+  for (let place = 1; place < sound.numberOfChannels; place++)
+    channelAt(place).forEach((sample, i) => (mix[i]! += (sample - mix[i]!) / (place + 1)));
   return mix;
 }
 

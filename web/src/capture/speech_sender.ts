@@ -15,7 +15,15 @@ const FOR_A_FIELD_LINE = {
 } as const;
 // Opus gives out sound this much later than it takes it in.
 const LOOKAHEAD_MS = 6.5;
+// Of the shortest packet. Every call wakes the encoder's thread, so sound waits here until it can end one.
+const PACKET_MS = 20;
 const REOPENS_MS = 1000;
+
+function joined(pieces: Float32Array[]): Float32Array<ArrayBuffer> {
+  const all = new Float32Array(pieces.reduce((sum, { length }) => sum + length, 0));
+  pieces.reduce((at, piece) => (all.set(piece, at), at + piece.length), 0);
+  return all;
+}
 
 /** Encodes a microphone as Opus, and hands on the packets that hold speech. */
 export class SpeechSender {
@@ -35,7 +43,9 @@ export class SpeechSender {
   private longPackets: LongPackets | null = null;
   // The encoder invents its own timestamps, so a packet's capture time is counted back from the newest sound.
   private newestAt = 0;
+  /** With what waits for it. */
   private insideEncoderMs = 0;
+  private waiting: { samples: Float32Array; timestamp: number }[] = [];
 
   constructor(
     track: MediaStreamTrack,
@@ -83,9 +93,12 @@ export class SpeechSender {
       if (performance.now() < this.reopensAt) return;
       this.encoder = this.openEncoder(sampleRate);
     }
-    const mono = monoSound(samples, sampleRate, timestamp);
+    this.waiting.push({ samples, timestamp });
     this.newestAt = endAt;
     this.insideEncoderMs += (1000 * numberOfFrames) / sampleRate;
+    if (this.insideEncoderMs < PACKET_MS - 1) return;
+    const pieces = this.waiting.splice(0);
+    const mono = monoSound(joined(pieces.map(({ samples }) => samples)), sampleRate, pieces[0]!.timestamp);
     this.encoder.encode(mono);
     mono.close();
   }
@@ -98,7 +111,7 @@ export class SpeechSender {
     this.longPackets = this.isOnFieldLine() ? new LongPackets() : null;
     const quality = this.longPackets ? FOR_A_FIELD_LINE : { bitrate: BITRATE };
     encoder.configure({ codec: "opus", sampleRate, numberOfChannels: 1, ...quality });
-    [this.sampleRate, this.insideEncoderMs] = [sampleRate, 0];
+    [this.sampleRate, this.insideEncoderMs, this.waiting] = [sampleRate, 0, []];
     return encoder;
   }
 

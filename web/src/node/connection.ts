@@ -51,7 +51,7 @@ export abstract class Connection {
   readonly frameRateLimit = new Signal<number>();
   /** The bytes of the largest frame of video that crosses in time. A larger one is still sent. Zero: not known. */
   readonly frameSizeLimit = new Signal<number>();
-  /** True while nobody watches a guest's camera large: its video is not sent. It begins again with a key frame. */
+  /** True while nobody watches this camera large: its video is not to be sent. It begins again with a key frame. */
   readonly thumbnailOnly = new Signal<boolean>();
   readonly keyFrameWanted = new Signal<Size>();
   readonly trackRefused = new Signal();
@@ -225,6 +225,8 @@ export abstract class Connection {
         return this.frameRateLimit.raise(notice.perSecond);
       case "frameSizeLimit":
         return this.frameSizeLimit.raise(notice.bytes);
+      case "thumbnailOnly":
+        return this.thumbnailOnly.raise(notice.on);
       case "keyFrameWanted":
         return this.keyFrameWanted.raise(notice.size);
       case "membersChanged":

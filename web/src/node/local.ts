@@ -135,6 +135,7 @@ export class LocalConnection extends Connection {
       this.clockAsked = [];
       for (const answer of this.acting.splice(0)) answer(null);
       this.attendanceSoFar = null;
+      this.thumbnailOnly.raise(false);
       this.closed.raise();
       if (!this.abandoned) void this.waitForNode();
     };

@@ -120,6 +120,7 @@ export type Notice =
   | { type: "target"; kbps: number }
   | { type: "frameRateLimit"; perSecond: number }
   | { type: "frameSizeLimit"; bytes: number }
+  | { type: "thumbnailOnly"; on: boolean }
   | { type: "keyFrameWanted"; size: Size }
   | { type: "membersChanged" }
   | { type: "members"; members: Member[] }
@@ -233,6 +234,8 @@ function readNotice(from: Reader): Notice | null {
       return { type: "frameSizeLimit", bytes: from.u32() };
     case 27:
       return { type: "words", words: readJson(from) };
+    case 31:
+      return { type: "thumbnailOnly", on: from.u8() !== 0 };
     default:
       // That includes `missed`: a frame names its reference, which tells a player more.
       return null;

@@ -1,12 +1,11 @@
 import { recall, remember } from "../memory";
 import { SAMPLE_RATE, sampleAt } from "../sound/pitch";
 import type { MixerClock } from "../speech/messages";
+import { BufferChoice, REVIEW_MS } from "./buffer_choice";
 import { Output } from "./output";
 
-// The smallest output buffer saves 27 ms, and takes a twentieth of a core. A computer that lets it run dry for this
-// share of the time gets the usual one instead.
-const MAX_DRY_SHARE = 0.005;
-const REVIEW_MS = 2000;
+// Without that, nobody would know that the smallest buffer runs dry.
+const COUNTS_UNDERRUNS = "playbackStats" in AudioContext.prototype;
 const TAKES_OVER_MS = 100;
 // No speech is handed over further ahead than this.
 const PLAYS_OUT_MS = 1000;
@@ -16,16 +15,20 @@ const OPENS_WITHIN_MS = 5000;
 export class Loudspeaker {
   /** The user's choice, which holds while the default device stands in for it. */
   device = recall("speakerDevice") ?? "";
+  /** The page does without something, for the sake of its computer. */
+  isShedding = false;
   gainOf = (_source: string): number => 1;
-  private hasSmallBuffer = "playbackStats" in AudioContext.prototype;
-  private output = new Output(this.hasSmallBuffer ? 0 : "interactive");
+  private readonly buffer = new BufferChoice();
+  private output = new Output(COUNTS_UNDERRUNS);
+  /** The output that is about to take over. */
+  private next: Output | null = null;
   private inUse = "";
   private touchedAt = -Infinity;
 
   constructor() {
     this.sendTo(this.device);
     navigator.mediaDevices.addEventListener("devicechange", () => void this.followDevices());
-    if (this.hasSmallBuffer) this.watchForDryBuffer();
+    if (COUNTS_UNDERRUNS) setInterval(() => this.reviewBuffer(), REVIEW_MS);
   }
 
   /** Browsers keep a page silent until its user has touched it. */
@@ -40,7 +43,8 @@ export class Loudspeaker {
 
   unblock(): void {
     if (!this.blocked) return;
-    if ("userActivation" in navigator && navigator.userActivation.isActive) this.touchedAt = performance.now();
+    if ("userActivation" in navigator && navigator.userActivation.isActive)
+      this.touchedAt = performance.now();
     this.output.context.resume().catch(() => {}); // it was closed meanwhile
   }
 
@@ -70,23 +74,28 @@ export class Loudspeaker {
     });
   }
 
-  /** For good. The small one plays on until the new one does, so that no word is lost. */
-  takeUsualBuffer(): void {
-    if (!this.hasSmallBuffer || this.blocked) return;
-    this.hasSmallBuffer = false;
-    const next = new Output("interactive");
-    next.sendTo(this.inUse);
+  private reviewBuffer(): void {
+    const dryMs = this.output.takeDryMs();
+    if (this.blocked || this.next) return;
+    this.buffer.review(performance.now(), dryMs, this.isShedding);
+    if (this.buffer.isSmall !== this.output.hasSmallBuffer) this.handOver(new Output(this.buffer.isSmall));
+  }
+
+  /** The old output plays on until the new one does, so that no word is lost. */
+  private handOver(next: Output): void {
+    (this.next = next).sendTo(this.inUse);
     const timer = setInterval(() => {
       if (next.origin() === null) return void next.context.resume().catch(() => {});
       clearInterval(timer);
       const last = this.output;
       setTimeout(() => last.close(), PLAYS_OUT_MS);
-      this.output = next;
+      [this.output, this.next] = [next, null];
     }, TAKES_OVER_MS);
   }
 
   private sendTo(device: string): void {
-    this.output.sendTo((this.inUse = device));
+    this.inUse = device;
+    for (const output of [this.output, this.next]) output?.sendTo(device);
   }
 
   private async followDevices(): Promise<void> {
@@ -94,18 +103,5 @@ export class Loudspeaker {
     const wanted = all.some(({ deviceId }) => deviceId === this.device) ? this.device : "";
     // Also to the same one, which may have been missing when it was asked for.
     if (wanted || this.inUse) this.sendTo(wanted);
-  }
-
-  /** A device that was not served in time may say so, or only fall behind the page's clock. */
-  private watchForDryBuffer(): void {
-    let before: { dryMs: number; origin: number | null } = { dryMs: 0, origin: null };
-    const timer = setInterval(() => {
-      if (!this.hasSmallBuffer) return clearInterval(timer);
-      const dryMs = (this.output.context.playbackStats?.underrunDuration ?? 0) * 1000;
-      const origin = this.output.origin();
-      const slippedMs = origin !== null && before.origin !== null ? origin - before.origin : 0;
-      if (Math.max(dryMs - before.dryMs, slippedMs / 2) > MAX_DRY_SHARE * REVIEW_MS) this.takeUsualBuffer();
-      before = { dryMs, origin };
-    }, REVIEW_MS);
   }
 }

@@ -22,9 +22,10 @@ export class Output {
   private readonly detour = new Audio();
   private device = "";
   private routing = Promise.resolve();
+  private counted: { dryMs: number; origin: number } | null = null;
 
-  constructor(private readonly latencyHint: AudioContextOptions["latencyHint"]) {
-    this.current = new AudioContext({ sampleRate: SAMPLE_RATE, latencyHint });
+  constructor(readonly hasSmallBuffer: boolean) {
+    this.current = this.open();
     void this.load();
   }
 
@@ -55,6 +56,14 @@ export class Output {
     return { origin, leadMs: Math.max(most, usual + 500 * baseLatency) + HANDOVER_MS };
   }
 
+  /** Since the last call. A device that was not served in time may say so, or only fall behind the page's clock. */
+  takeDryMs(): number {
+    const [before, origin] = [this.counted, this.origin()];
+    const dryMs = (this.context.playbackStats?.underrunDuration ?? 0) * 1000;
+    this.counted = origin === null ? null : { dryMs, origin };
+    return before && origin !== null ? Math.max(dryMs - before.dryMs, (origin - before.origin) / 2) : 0;
+  }
+
   play(sound: Sound): void {
     this.mixer?.port.postMessage(sound, [sound.samples.buffer]);
   }
@@ -70,6 +79,11 @@ export class Output {
     void this.context.close();
   }
 
+  private open(): AudioContext {
+    const latencyHint = this.hasSmallBuffer ? 0 : "interactive";
+    return new AudioContext({ sampleRate: SAMPLE_RATE, latencyHint });
+  }
+
   private async load(): Promise<void> {
     try {
       await this.context.audioWorklet.addModule(scriptAt("sound.js"));
@@ -77,7 +91,7 @@ export class Output {
       // A context never fetches a script twice.
       await new Promise((resolve) => setTimeout(resolve, FETCH_AGAIN_MS));
       void this.context.close();
-      this.current = new AudioContext({ sampleRate: SAMPLE_RATE, latencyHint: this.latencyHint });
+      this.current = this.open();
       return this.load();
     }
     this.mixer = new AudioWorkletNode(this.context, "playing", { numberOfInputs: 0 });

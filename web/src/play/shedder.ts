@@ -1,6 +1,8 @@
 // What the page does without when its computer cannot keep up. As at a node whose line is short, speech is always
 // kept, and frames a second go first, then sizes, then cameras. journal/page-fit.md has the measurements.
 
+import { Backoff } from "./backoff";
+
 /** What the page may spend its computer on. */
 export interface Allowance {
   /** The user's camera may be sent with 720 lines. */
@@ -73,11 +75,9 @@ const LASTING = { reviews: 6, of: 8 };
 // Forty decoders, or a camera, take this long to start, and meanwhile make two cores lag by 15 ms.
 const STARTS_MS = 3000;
 // Lag gives no warning before a core is full, so only a try can tell whether there is room, and one that fails costs
-// about 0.3 s of speech. The first comes this long after the strain, and each failure makes the wait longer.
-const WAIT_MS = { first: 30_000, longest: 600_000 };
-const LONGER_AFTER_FAILURE = 3;
+// about 0.3 s of speech.
+const FIRST_TRY_MS = 30_000;
 const CALM_BETWEEN_TRIES_MS = 4000;
-const FAILS_WITHIN_MS = 15_000;
 
 /** Chooses the allowance by how long the page's work waits for a processor. */
 export class Shedder {
@@ -89,9 +89,7 @@ export class Shedder {
   private strains: boolean[] = [];
   private calmMs = 0;
   private started = { at: -Infinity, cameras: 0, ownCamera: false };
-  private waitMs = WAIT_MS.first;
-  private shedAt = -Infinity;
-  private triedAt = -Infinity;
+  private readonly backoff = new Backoff(FIRST_TRY_MS);
 
   get isShedding(): boolean {
     return this.taken > 0;
@@ -110,14 +108,14 @@ export class Shedder {
     const signs = STEPS[ahead[0]!]?.weight === "drastic" ? [LASTING] : [SUDDEN, RECURRING];
     if (signs.some(({ reviews, of }) => this.strains.slice(-of).filter(Boolean).length >= reviews))
       this.shed(now, ahead);
-    else if (this.calmMs === CALM_BETWEEN_TRIES_MS && now - this.shedAt > this.waitMs)
+    else if (this.calmMs === CALM_BETWEEN_TRIES_MS && this.backoff.allowsTry(now))
       this.takeBack(now, sparing);
   }
 
   /** As if it had just begun. */
   reset(): void {
     this.take(0);
-    this.waitMs = WAIT_MS.first;
+    this.backoff.reset();
   }
 
   private isStarting(now: number, { cameras, ownCamera }: Demand): boolean {
@@ -128,10 +126,7 @@ export class Shedder {
   }
 
   private shed(now: number, [first, second]: number[]): void {
-    if (now - this.triedAt < FAILS_WITHIN_MS)
-      this.waitMs = Math.min(LONGER_AFTER_FAILURE * this.waitMs, WAIT_MS.longest);
-    else if (this.taken === 0) this.waitMs = WAIT_MS.first;
-    [this.shedAt, this.triedAt] = [now, -Infinity];
+    this.backoff.noteTrouble(now, !this.isShedding);
     // Two at once leave some room to spare, since speech suffers before the lag shows.
     const last = second !== undefined && STEPS[second]!.weight === "slight" ? second : first;
     this.take(last === undefined ? this.taken : last + 1);
@@ -139,7 +134,7 @@ export class Shedder {
 
   private takeBack(now: number, sparing: number[]): void {
     const inForce = sparing.filter((step) => step < this.taken);
-    if (inForce.length > 0) this.triedAt = now;
+    if (inForce.length > 0) this.backoff.noteTry(now);
     this.take((inForce.at(-2) ?? -1) + 1);
   }
 

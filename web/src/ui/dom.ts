@@ -79,7 +79,7 @@ export function setAvatar(
 ): void {
   setText(avatar, String(number ?? initialsOf(name)));
   avatar.style.setProperty("--hue", String(parseInt(id.slice(0, 4), 16) % 360));
-  avatar.ariaHidden = "true";
+  setAttribute(avatar, "aria-hidden", true);
 }
 
 export function button(label: string | Text, run: () => void, className = ""): HTMLButtonElement {

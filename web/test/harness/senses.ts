@@ -68,8 +68,10 @@ export async function hearsNobody(page: Page): Promise<void> {
   const time = () => page.evaluate(() => window.ear!.context.currentTime);
   let quietSince = await time();
   await eventually("nobody is heard", async () => {
-    if ((await pitch(page)) > 0) quietSince = await time();
-    return (await time()) - quietSince > 2;
+    const [isHeard, now] = [(await pitch(page)) > 0, await time()];
+    // With another size of buffer, that time begins again.
+    if (isHeard || now < quietSince) quietSince = now;
+    return now - quietSince > 2;
   });
 }
 
