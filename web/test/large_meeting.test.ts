@@ -208,8 +208,8 @@ test("in a meeting of 600", async (t) => {
   await t.test("a silent microphone sends nothing", async () => {
     await button(page, "Unmute").click();
     await button(page, "Mute").waitFor();
-    const video = sent(0);
-    await eventually("time has passed", () => sent(0) > video + 40);
+    const thumbnails = sent(2);
+    await eventually("time has passed", () => sent(2) > thumbnails + 40);
     assert.equal(sent(1), 0);
   });
 

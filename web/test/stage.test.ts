@@ -230,7 +230,7 @@ test("among fourteen cameras", async (t) => {
         await enter(sender, way, name);
         await sender.keyboard.press("v");
         await sender.waitForFunction(
-          () => window.encoded.length >= 60 && !window.encoded.slice(-60).includes(360),
+          () => window.encoded.length >= 90 && !window.encoded.slice(-90).includes(360),
         );
         await sender.keyboard.press("h");
         await sender.getByText("Your video goes out at").waitFor();
