@@ -28,11 +28,23 @@ class Playing extends AudioWorkletProcessor {
   }
 }
 
-/** Posts what it hears, with the microsecond at which that began. */
+// As Chromium gives a microphone's sound. Two fill a packet, so none waits longer than it would in the encoder.
+const PIECES_A_SECOND = 100;
+
+/** Posts what it hears in pieces, each with the microsecond at which it began. */
 class Listening extends AudioWorkletProcessor {
+  private readonly samples = new Float32Array(Math.ceil(sampleRate / PIECES_A_SECOND));
+  private filled = 0;
+
   process(inputs: Float32Array[][]): boolean {
-    const samples = inputs[0]?.[0];
-    if (samples) this.port.postMessage({ samples, timestamp: (1e6 * currentFrame) / sampleRate });
+    const { samples } = this;
+    inputs[0]?.[0]?.forEach((sample, place) => {
+      samples[this.filled++] = sample;
+      if (this.filled < samples.length) return;
+      this.filled = 0;
+      const began = currentFrame + place + 1 - samples.length;
+      this.port.postMessage({ samples, timestamp: (1e6 * began) / sampleRate });
+    });
     return true;
   }
 }
