@@ -1,7 +1,7 @@
 // A page on a small computer, in a meeting of 40 cameras and one voice at 2% loss, with its own camera and microphone on:
 // web/isolated bench/laptop.ts CASE...     A case is BROWSER:ROLE:CORES:VIEW, such as chromium:guest:1:gallery.
 // ROLE is guest or member. VIEW is speaker, gallery, or all: the gallery with no shedding. Add :effects for
-// noise suppression and background blur.
+// noise suppression and background blur, or :usual to keep the page from the small audio buffer.
 // The browser, and a member's node, get the last cores that this script may use, and the meeting gets all but two.
 // $CAMERA and $MICROPHONE name a .y4m and a .wav for Chromium's devices. $SCREENSHOTS names a folder.
 
@@ -10,7 +10,7 @@ import { setPriority } from "node:os";
 import { join } from "node:path";
 import { setTimeout as sleep } from "node:timers/promises";
 import type { Page } from "playwright-core";
-import puppeteer from "puppeteer-core";
+import puppeteer, { type Page as Tab } from "puppeteer-core";
 import { shoot } from "../test/harness/cameras";
 import { openFirefox } from "../test/harness/firefox";
 import { CAMERAS, startGallery } from "../test/harness/gallery";
@@ -61,6 +61,7 @@ function readPage() {
     at: performance.now(),
     shown,
     heardMs: window.noteHeardMs,
+    bufferMs: 1000 * ((window.ear?.context as AudioContext | undefined)?.baseLatency ?? NaN),
     says: says.join(" ").replace(/\s+/g, " "),
   };
 }
@@ -104,6 +105,7 @@ async function measure(label: string, page: Page): Promise<void> {
   report(label, {
     cores,
     speech_percent: (100 * (after.heardMs - before.heardMs)) / ms,
+    buffer_ms: (before.bufferMs + after.bufferMs) / 2,
     tiles: fps.length,
     tiles_at_14: fps.filter((each) => each >= 14).length,
     fps_median: quantile(fps, 0.5),
@@ -128,7 +130,7 @@ await owning(async (owner) => {
   for (const { child } of sources.slice(1)) setPriority(child.pid!, 10);
   for (const label of process.argv.slice(2))
     await owning(async (owner) => {
-      const [browser, role, count, view, effects] = label.split(":") as [
+      const [browser, role, count, view, extra] = label.split(":") as [
         string,
         string,
         string,
@@ -141,12 +143,14 @@ await owning(async (owner) => {
         role === "member" ? await startMember(owner, "Laptop", "join", invitation, "--guests", "0") : null;
       if (node) await confine(node.child.pid!, cores);
       const page = await openBrowser(owner, browser, cores);
+      if (extra === "usual")
+        await (page as unknown as Tab).evaluateOnNewDocument("delete AudioContext.prototype.playbackStats");
       await page.goto(node?.page ?? link);
       const choices = {
         view: view === "speaker" ? view : "gallery",
         fitsComputer: view !== "all",
-        suppressesNoise: !!effects,
-        blursBackground: !!effects,
+        suppressesNoise: extra === "effects",
+        blursBackground: extra === "effects",
       };
       await page.evaluate(
         (choices) => choices.forEach(([key, value]) => localStorage.setItem(key, JSON.stringify(value))),
