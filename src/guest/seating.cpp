@@ -1,4 +1,5 @@
 #include <numbers>
+#include <ranges>
 
 #include "guest/guests.h"
 #include "guest/pod/host.h"
@@ -15,6 +16,17 @@ constexpr double kLineBytesOfVideo = 1.12;
 constexpr double kThriftyFrom = 0.6, kThriftyAt = 0.78;
 // Each makes the host share out its upload anew. Further ones wait for the next tick.
 constexpr size_t kMostWatchesAtOnce = 4;
+
+// By how much shares differ. Were they alike, a host that lacks one tile would take one from every guest. And
+// where a share holds no picture, it would send none at all, nor ever learn what its pods save.
+Rate unevenness(const Seat& seat, Rate share, const CostOf& cost_of) {
+  std::optional<Rate> cheapest;
+  for (const StreamId wish : seat.wishes() | std::views::filter(is_picture)) {
+    if (track_of(wish) == Track::thumbnail || seat.may_shrink(wish)) return kUsualThumbnail;
+    cheapest = std::min(cost_of(wish), cheapest.value_or(cost_of(wish)));
+  }
+  return cheapest > share - seat.speech() ? cheapest.value_or(Rate{}) : kUsualThumbnail;
+}
 
 }  // namespace
 
@@ -136,11 +148,11 @@ bool Guests::refresh(Instant now) {
   std::map<StreamId, size_t> ranks;
   for (auto& [id, guest] : guests_) {
     std::vector<StreamId> fitting;
-    // Were shares alike, a host that lacks one tile would take one from every guest.
-    const Rate own_share = (is_new(now, guest) ? new_share : share) * (1 / present_cost_factor(guest)) +
-                           kUsualThumbnail * std::fmod(id * std::numbers::phi, 1.0);
-    if (is_served(guest))
-      fitting = guest.seat->fit(now, guest.downlink.within_limit(own_share), cost_of, is_shrunk);
+    if (is_served(guest)) {
+      const Rate even = (is_new(now, guest) ? new_share : share) * (1 / present_cost_factor(guest));
+      const Rate own = even + unevenness(*guest.seat, even, cost_of) * std::fmod(id * std::numbers::phi, 1.0);
+      fitting = guest.seat->fit(now, guest.downlink.within_limit(own), cost_of, is_shrunk);
+    }
     size_t rank = 0;
     for (const StreamId stream : take_streams(now, guest, std::move(fitting))) {
       size_t& best = ranks.try_emplace(stream, rank).first->second;

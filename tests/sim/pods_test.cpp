@@ -92,6 +92,13 @@ TEST(SimulatedPods, ServeEveryGuestOfSuchAHostAndCountAsUpload) {
   EXPECT_GE(figures["speech_on_time"], 0.998);
 }
 
+// With no speech to measure them by, a host that could not feed all directly once sent nothing to anybody.
+TEST(SimulatedPods, ServeASilentCameraThatHasNoThumbnail) {
+  Scenario scenario = scenario_of({}).value();
+  scenario.cameras[0].talking = 0;
+  EXPECT_GE(play_out(scenario)["on_time"], 0.98);
+}
+
 TEST(SimulatedPods, LoseNothingToRelaysThatForgeOrSwallow) {
   for (const char* part : {"pod = 'forges'", "pod = 'swallows'"})
     EXPECT_GE(play({{"odd", part}, {"walled", "pod = 'none'"}})["on_time"], 0.998) << part;
