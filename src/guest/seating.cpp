@@ -16,16 +16,17 @@ constexpr double kLineBytesOfVideo = 1.12;
 constexpr double kThriftyFrom = 0.6, kThriftyAt = 0.78;
 // Each makes the host share out its upload anew. Further ones wait for the next tick.
 constexpr size_t kMostWatchesAtOnce = 4;
+// A picture that has been shed comes back only with some room to spare.
+constexpr double kRoomToReturn = 1.1;
 
-// By how much shares differ. Were they alike, a host that lacks one tile would take one from every guest. And
-// where a share holds no picture, it would send none at all, nor ever learn what its pods save.
-Rate unevenness(const Seat& seat, Rate share, const CostOf& cost_of) {
+// The cost of that seat's cheapest picture, if none has a thumbnail and the share holds none.
+std::optional<Rate> picture_beyond(Rate share, const Seat& seat, const CostOf& cost_of) {
   std::optional<Rate> cheapest;
   for (const StreamId wish : seat.wishes() | std::views::filter(is_picture)) {
-    if (track_of(wish) == Track::thumbnail || seat.may_shrink(wish)) return kUsualThumbnail;
+    if (track_of(wish) == Track::thumbnail || seat.may_shrink(wish)) return std::nullopt;
     cheapest = std::min(cost_of(wish), cheapest.value_or(cost_of(wish)));
   }
-  return cheapest > share - seat.speech() ? cheapest.value_or(Rate{}) : kUsualThumbnail;
+  return cheapest && *cheapest * kRoomToReturn > share - seat.speech() ? cheapest : std::nullopt;
 }
 
 }  // namespace
@@ -145,13 +146,28 @@ bool Guests::refresh(Instant now) {
   }
   const auto [share, new_share] = share_out(now);
   const auto is_shrunk = [this](StreamId video) { return shrunk_.contains(video); };
+  const auto share_of = [&](const Guest& guest) {
+    return (is_new(now, guest) ? new_share : share) * (1 / present_cost_factor(guest));
+  };
+  // Shares that hold no picture are pooled, and buy one for each guest who came early enough. Otherwise a
+  // host would send none at all, nor ever learn what its pods save.
+  Rate pooled;
+  for (const auto& [id, guest] : guests_) {
+    if (is_served(guest) && picture_beyond(share_of(guest), *guest.seat, cost_of))
+      pooled = pooled + (share_of(guest) - guest.seat->speech()) * present_cost_factor(guest);
+  }
   std::map<StreamId, size_t> ranks;
   for (auto& [id, guest] : guests_) {
     std::vector<StreamId> fitting;
     if (is_served(guest)) {
-      const Rate even = (is_new(now, guest) ? new_share : share) * (1 / present_cost_factor(guest));
-      const Rate own = even + unevenness(*guest.seat, even, cost_of) * std::fmod(id * std::numbers::phi, 1.0);
-      fitting = guest.seat->fit(now, guest.downlink.within_limit(own), cost_of, is_shrunk);
+      // Were shares alike, a host that lacks one tile would take one from every guest.
+      Rate own_share = share_of(guest) + kUsualThumbnail * std::fmod(id * std::numbers::phi, 1.0);
+      const std::optional<Rate> picture = picture_beyond(share_of(guest), *guest.seat, cost_of);
+      if (picture && *picture * present_cost_factor(guest) <= pooled) {
+        pooled = pooled - *picture * present_cost_factor(guest);
+        own_share = guest.seat->speech() + *picture * kRoomToReturn;
+      }
+      fitting = guest.seat->fit(now, guest.downlink.within_limit(own_share), cost_of, is_shrunk);
     }
     size_t rank = 0;
     for (const StreamId stream : take_streams(now, guest, std::move(fitting))) {
