@@ -1,5 +1,6 @@
 #pragma once
 
+#include <boost/container/static_vector.hpp>
 #include <deque>
 #include <memory>
 #include <utility>
@@ -103,7 +104,6 @@ class Host {
     int times_out = 0;
     bool has_been_linked = false;
     bool owes_terms = false;
-    std::array<Way, kMostMembers> ways{};  // by the other end's place
 
     Instant line_clear_at = kLongAgo;  // of its uplink, as far as orders fill that
     Instant spent_until = kLongAgo;    // of its offer
@@ -111,6 +111,9 @@ class Host {
     CopyNumber last_number = 0;
     std::vector<Copy> awaited;
     Instant silent_until = kLongAgo;  // its receipts have stopped, as a closed tab's do
+
+    // By the other end's place. Last, so that what a choice of relay reads of the rest lies together.
+    std::array<Way, kMostMembers> ways{};
 
     bool relays() const { return line.is_offered() && !seat.is_sending; }
   };
@@ -131,10 +134,11 @@ class Host {
   // spreading.cpp
   struct Viewer;
   struct Parcel;
+  using Viewers = boost::container::static_vector<Viewer*, kMostMembers>;
   void spread_generation(Instant leaves, const Frame& frame, size_t generation, std::span<Viewer> viewers);
-  void spread_symbol(const Parcel& parcel, std::vector<Viewer*> viewers);
-  Guest* choose_relay(const Parcel& parcel, std::span<Viewer* const> viewers) const;
-  void give_order(const Parcel& parcel, Guest& relay, std::vector<Viewer*>& viewers);
+  void spread_symbol(const Parcel& parcel, Viewers viewers);
+  Guest* choose_relay(const Parcel& parcel, const Viewers& viewers) const;
+  void give_order(const Parcel& parcel, Guest& relay, Viewers& viewers);
   static std::optional<Instant> arrival(const Parcel& parcel, const Guest& relay, Instant at,
                                         const Viewer& viewer);
 

@@ -1,7 +1,8 @@
 #include <algorithm>
-#include <boost/container/static_vector.hpp>
+#include <boost/range/algorithm_ext/erase.hpp>
 
 #include "base/algorithms.h"
+#include "base/prefetch.h"
 #include "guest/pod/host.h"
 #include "receive/pod/member.h"
 
@@ -34,6 +35,7 @@ size_t spares_for(size_t copies) {
 
 struct Host::Viewer {
   Guest* guest;
+  size_t place;  // of that guest
   Instant expires;
   Instant due_by;
   Instant repairable_by;  // a copy that is due later leaves no time for repair
@@ -69,12 +71,14 @@ bool Host::Viewer::note_due(const Parcel& parcel, Instant due) {
 void Host::spread(Instant now, const Frame& frame, std::span<const GuestId> ids) {
   const Instant leaves = now + queue_;
   std::vector<Viewer> viewers;
+  viewers.reserve(ids.size());
+  output_.reserve(ids.size());
   for (const GuestId id : ids) {
     Guest& guest = guests_.at(id);
     const Duration rtt = guest.seat.rtt;
     const Instant expires = frame.play_by + guest.seat.grace, last = expires - rtt / 2 - kDueMargin;
     // A repair and the receipt before it meet the same jitter as the copy.
-    viewers.push_back({&guest, expires, last, last - kReceiptGap - rtt - 2 * lateness_});
+    viewers.push_back({&guest, guest.place, expires, last, last - kReceiptGap - rtt - 2 * lateness_});
   }
   std::ranges::sort(viewers, {}, &Viewer::due_by);
   for (size_t generation = 0; generation < frame.dated.layout().generations; ++generation)
@@ -85,7 +89,7 @@ void Host::spread_generation(Instant leaves, const Frame& frame, size_t generati
                              std::span<Viewer> viewers) {
   const Pod& pod = pods_[*viewers.front().guest->pod];
   const size_t symbols = frame.dated.layout().symbols_in(generation);
-  std::vector<Viewer*> served;
+  Viewers served;
   for (Viewer& viewer : viewers) {
     viewer.spares = nullptr;
     viewer.hurried_copies = 0;
@@ -95,14 +99,15 @@ void Host::spread_generation(Instant leaves, const Frame& frame, size_t generati
   for (size_t place = 0; place < symbols; ++place)
     spread_symbol({frame, leaves, pod, frame.dated.record(generation, place), false, relays}, served);
   for (size_t given = 0;; ++given) {
-    std::erase_if(served, [&](const Viewer* viewer) { return given >= spares_for(viewer->hurried_copies); });
+    boost::range::remove_erase_if(
+        served, [&](const Viewer* viewer) { return given >= spares_for(viewer->hurried_copies); });
     if (served.empty()) return;
     spread_symbol({frame, leaves, pod, frame.dated.record(generation, symbols + given), true, relays},
                   served);
   }
 }
 
-void Host::spread_symbol(const Parcel& parcel, std::vector<Viewer*> viewers) {
+void Host::spread_symbol(const Parcel& parcel, Viewers viewers) {
   while (Guest* relay = viewers.size() > 1 ? choose_relay(parcel, viewers) : nullptr)
     give_order(parcel, *relay, viewers);
   for (const Viewer* viewer : viewers)
@@ -113,14 +118,14 @@ void Host::spread_symbol(const Parcel& parcel, std::vector<Viewer*> viewers) {
 // Of a copy that leaves the relay `at` that time. Nothing if that way is shut, full or too slow.
 std::optional<Instant> Host::arrival(const Parcel& parcel, const Guest& relay, Instant at,
                                      const Viewer& viewer) {
-  const Way& way = relay.ways[viewer.guest->place];
+  const Way& way = relay.ways[viewer.place];
   if (!way.is_open || parcel.leaves < way.rests_until) return std::nullopt;
   const bool has_room = way.clear_at < at + *way.rtt + kAckTakes;
   return has_room && at + *way.rtt / 2 <= viewer.due_by ? std::optional{at + *way.rtt / 2} : std::nullopt;
 }
 
 // Null if none would serve two of them. The viewers only add to a relay's cost, so few relays need be tried.
-Host::Guest* Host::choose_relay(const Parcel& parcel, std::span<Viewer* const> viewers) const {
+Host::Guest* Host::choose_relay(const Parcel& parcel, const Viewers& viewers) const {
   using Rank = std::pair<Duration, size_t>;  // a cost, and the relay's place
   boost::container::static_vector<Rank, kMostMembers> untried;
   for (const Guest* relay : parcel.pod) {
@@ -140,6 +145,7 @@ Host::Guest* Host::choose_relay(const Parcel& parcel, std::span<Viewer* const> v
     if (rank >= least) break;
     auto& [cost, place] = rank;
     Guest& relay = *parcel.pod[place];
+    for (const Viewer* viewer : viewers) prefetch(relay.ways[viewer->place]);
     const Instant at = parcel.copied_by(relay);
     size_t reached = 0, keeps = 0;
     for (const Viewer* viewer : viewers) {
@@ -157,11 +163,11 @@ Host::Guest* Host::choose_relay(const Parcel& parcel, std::span<Viewer* const> v
 }
 
 // Takes those whom it serves out of `viewers`.
-void Host::give_order(const Parcel& parcel, Guest& relay, std::vector<Viewer*>& viewers) {
+void Host::give_order(const Parcel& parcel, Guest& relay, Viewers& viewers) {
   RelayOrder order;
   Instant expires = kLongAgo;
   parcel.relays |= uint64_t{1} << relay.place;
-  std::erase_if(viewers, [&](Viewer* viewer) {
+  boost::range::remove_erase_if(viewers, [&](Viewer* viewer) {
     Guest& guest = *viewer->guest;
     if (&guest == &relay) {
       expires = std::max(expires, viewer->expires);
