@@ -73,8 +73,8 @@ class Clients:
     def caption(self, name: str, rng: random.Random) -> None:
         with self.writing(name, f"{name} {rng.randbytes(6).hex()}") as write:
             write.matter = "transcript"
-            code, out, errors = self.r[name].run("caption", typed=write.text + "\n")
-            write.saved_at = self.now() if code == 0 and "Pending" not in out + errors else math.inf
+            code = self.r[name].run("caption", typed=write.text + "\n")[0]
+            write.saved_at = self.now() if code == 0 else math.inf
 
     def vote_as_caller(self, name: str, rng: random.Random) -> None:
         """Each node has one caller, who dials, votes and hangs up."""

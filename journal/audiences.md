@@ -46,6 +46,7 @@ A test on real nodes found four ways round this rule, all above the keys:
 | --- | --- | --- |
 | An engine's queue held a room's speech over a recall. | The node gives an engine no closed audience's frames. | A label on each utterance: a client's frames have none, and its state may come before or after them. |
 | The page offers a caption until it shows, so also after a recall. | It has no box in a room. | Dropping refused lines: one may first be offered after the recall. |
+| A line waited in the pipe of `tidemesh caption`, or for a paused node, until after a recall. | Each line says when its command began. The node refuses it if its user has been in a room since. | The rule of `chat`, below: it would stop a typist who has stayed in the main room. Following the state: a paused command misses a short stay. |
 | A client that had left was unlisted, and still played the room. | Closed frames need a user who has joined. | |
 | `tidemesh chat` went to whichever room the node was in when it woke. | `--room` says what is meant. With none, the node refuses while there is doubt: rooms are open, or were recalled within 12 hours and the user has not written to everybody by name since. | The first state that the command sees, or a file with the last room: after a pause or a restart neither is what the user believes. We tried the first, and a paused node's message still went to everybody. Then no flag meant everybody, which leaked after a recall. Refusing for ever would stop the scripts of any meeting that once had rooms. |
 | The page warned of a draft from another room, and sent it at the second Enter. | Only a button that names the new audience sends it. | Taking the draft out of the box: the rest of a sentence that is being typed would begin a new one, for everybody. |

@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "captions/lines.h"
+#include "captions/pending_lines.h"
 #include "captions/transcriber.h"
 #include "captions/transcript.h"
 #include "client/client.h"
@@ -30,11 +31,11 @@ void note_stop_request(int signal) {
 }
 
 Result<api::Done> send_typed(const std::filesystem::path& api_socket, const std::string& speaker,
-                             const std::string& text) {
+                             const std::string& text, Instant since) {
   for (const Instant began = api_now();;) {
     const auto next_at = std::chrono::steady_clock::now() + kLineSpacing;
     Result<api::Done> sent = Client::connect(api_socket).and_then([&](Client client) {
-      return client.ask_while_alive<api::Done>(caption_act(speaker, text, api_now() - began));
+      return client.ask_while_alive<api::Done>(caption_act(speaker, text, api_now() - began, since));
     });
     std::this_thread::sleep_until(next_at);
     if (sent || !will_pass(sent.error().message) || api_now() > began + kRefusalPassesWithin) return sent;
@@ -46,7 +47,7 @@ void print_now(const std::string& news) {
   std::ignore = std::fflush(stdout);
 }
 
-Result<> transcribe(Client& client, Engine::Recognise recognise) {
+Result<> transcribe(const std::filesystem::path& api_socket, Client& client, Engine::Recognise recognise) {
   if (const Result<> sent = client.send(api::Act{R"({"do":"transcribe"})"}); !sent) return sent;
   Transcriber transcriber{
       api_now(),
@@ -69,7 +70,7 @@ Result<> transcribe(Client& client, Engine::Recognise recognise) {
   }
   std::ignore = client.ask<api::Done>(api::Act{R"({"do":"transcribe","on":false})"});
   if (!transcriber.is_whole()) return fail("some speech was not captioned, for the reasons above");
-  return transcriber.is_in_doubt() ? fail_for_doubts() : Result<>{};
+  return transcriber.is_in_doubt() ? fail_for_doubts() : transcriber.pending().check(api_socket);
 }
 
 }  // namespace
@@ -78,19 +79,24 @@ Result<> caption_from_input(const std::filesystem::path& api_socket) {
   // A connection that waited with this for its input would be closed for not reading.
   if (const Result<Client> client = Client::connect(api_socket); !client)
     return tl::unexpected{client.error()};
+  // A line may wait in a pipe for any time.
+  const Instant since = api_now();
+  PendingLines pending;
   size_t number = 1;
   std::string told;
   for (std::string input; std::getline(std::cin, input); ++number) {
     const TypedLine line = parse_typed_line(input);
     for (const std::string& text : line.captions) {
-      const Result<api::Done> sent = send_typed(api_socket, line.speaker, text);
+      const Result<api::Done> sent = send_typed(api_socket, line.speaker, text, since);
       if (!sent) return fail("stopped at line {}: {}", number, sent.error().message);
-      const std::string saving = api::describe_saving(nlohmann::json::parse(sent->json));
+      const auto done = nlohmann::json::parse(sent->json);
+      pending.note(done);
+      const std::string saving = api::describe_saving(done);
       if (std::exchange(told, saving) != saving && !saving.empty())
         print_now(fmt::format("From line {}: {}", number, saving));
     }
   }
-  return {};
+  return pending.check(api_socket);
 }
 
 Result<> caption_with_engine(const std::filesystem::path& api_socket, const std::string& command) {
@@ -105,7 +111,7 @@ Result<> caption_with_engine(const std::filesystem::path& api_socket, const std:
   return client->send(api::Act{R"({"do":"present"})"})
       .and_then([&] { return client->send(api::Browse{R"({"messages":0})"}); })
       .and_then([&] { return client->send(api::FollowMeeting{}); })
-      .and_then([&] { return transcribe(*client, recognise); });
+      .and_then([&] { return transcribe(api_socket, *client, recognise); });
 }
 
 }  // namespace tidemesh::captions

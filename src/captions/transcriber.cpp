@@ -20,11 +20,13 @@ constexpr Duration kLongestDoubt = 5min;  // for one mark
 
 }  // namespace
 
-api::Act caption_act(const std::string& speaker, const std::string& text, Duration ago) {
-  const nlohmann::json act{{"do", "caption"},
-                           {"speaker", speaker},
-                           {"text", text},
-                           {"ago_ms", std::clamp(ago, Duration{}, kLongestAgo) / 1ms}};
+api::Act caption_act(const std::string& speaker, const std::string& text, Duration ago,
+                     std::optional<Instant> since) {
+  nlohmann::json act{{"do", "caption"},
+                     {"speaker", speaker},
+                     {"text", text},
+                     {"ago_ms", std::clamp(ago, Duration{}, kLongestAgo) / 1ms}};
+  if (since) act["since"] = (*since - Instant{}) / 1us;
   return {act.dump(-1, ' ', false, nlohmann::json::error_handler_t::replace)};
 }
 
@@ -86,8 +88,9 @@ void Transcriber::handle(const api::MeetingState& notice) {
 }
 
 void Transcriber::handle(const api::Done& done) {
-  const std::string saving =
-      api::describe_saving(nlohmann::json::parse(done.json.empty() ? "{}" : done.json));
+  const auto json = nlohmann::json::parse(done.json.empty() ? "{}" : done.json);
+  pending_.note(json);
+  const std::string saving = api::describe_saving(json);
   if (std::exchange(saving_, saving) != saving && !saving.empty())
     out_.report("The latest captions: " + saving);
   if (!unanswered_.empty()) unanswered_.pop_front();

@@ -1,6 +1,7 @@
 #pragma once
 
 #include "captions/engine.h"
+#include "captions/pending_lines.h"
 #include "client/messages.h"
 #include "media/speech_gaps.h"
 
@@ -8,7 +9,8 @@ namespace tidemesh::captions {
 
 inline constexpr Duration kLineSpacing = 250ms;  // a little more than a node asks
 
-api::Act caption_act(const std::string& speaker, const std::string& text, Duration ago);
+api::Act caption_act(const std::string& speaker, const std::string& text, Duration ago,
+                     std::optional<Instant> since = {});
 // The node has not taken the caption, and soon would.
 bool will_pass(std::string_view refusal);
 
@@ -35,6 +37,7 @@ class Transcriber {
   bool is_whole() const { return is_whole_; }
   // Members fell silent, and may have talked on.
   bool is_in_doubt() const { return is_in_doubt_; }
+  const PendingLines& pending() const { return pending_; }
 
  private:
   struct Line {
@@ -85,6 +88,7 @@ class Transcriber {
   std::deque<Line> unanswered_;
   Instant sent_at_ = kLongAgo;
   std::string saving_;  // what the user was told of the last line
+  PendingLines pending_;
   bool is_whole_ = true;
   bool is_in_doubt_ = false;
   Instant doubted_until_ = kLongAgo;  // by the marks so far

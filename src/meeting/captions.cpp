@@ -79,6 +79,8 @@ Result<uint64_t> Meeting::caption(Instant now, CaptionRequest request) {
   notice_absence(now);
   if (const Result<> allowed = check(now, Deed::take_part); !allowed) return tl::unexpected{allowed.error()};
   if (const Result<> allowed = check_may_caption(self); !allowed) return tl::unexpected{allowed.error()};
+  if (request.since && may_have_been_in_a_room(now, *request.since))
+    return fail("that may have been written in a working group, and captions go to everybody; begin again");
   Result<CaptionText> text = check_caption(log_, self, date, request);
   if (!text) return tl::unexpected{text.error()};
   if (!captioning_.take(now)) return fail("you are sending too fast; wait a moment");

@@ -12,6 +12,7 @@ struct CaptionRequest {
   int64_t line = 0;  // zero for the next
   int64_t ago_ms = 0;
   bool done = true;
+  std::optional<Instant> since{};  // it may have been written at any time from then on
 };
 
 // Who writes the captions, and by which order.

@@ -315,6 +315,7 @@ class Meeting {
   Result<> choose(Instant now, const Action& action);
   Result<> check_may_caption(const PeerId& author) const;
   bool may_be_thought_in_a_room(Instant now);
+  bool may_have_been_in_a_room(Instant now, Instant since);
   Result<EntryId> say(Instant now, const Action& action);
   Result<EntryId> whisper(Instant now, const Action& action);
   PrivateWords::Hooks word_hooks();
@@ -338,6 +339,8 @@ class Meeting {
   RateLimit captioning_{20, 200ms};  // within what others push on: see PushBudget
   audience::Placement placement_;
   Instant rooms_open_at_ = kLongAgo;
+  Instant in_a_room_at_ = kLongAgo;
+  Instant first_placed_at_ = kNever;
   EntryId recall_known_ = 0;  // the order on rooms under which the user last wrote
   mutable PeopleByRoom by_room_;
   mutable uint64_t by_room_version_ = 0;

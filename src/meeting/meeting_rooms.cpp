@@ -15,6 +15,8 @@ constexpr auto kRoomsLinger = 12h;
 
 void Meeting::review_placement(Instant now, bool has_new_orders, const std::set<PeerId>& choosers) {
   if (!placement_.plan().rooms.empty()) rooms_open_at_ = now;
+  if (is_closed(placement_.company_of(mesh_.self().id))) in_a_room_at_ = now;
+  first_placed_at_ = std::min(first_placed_at_, now);
   bool has_changed = false;
   if (has_new_orders) has_changed = placement_.set_plan(now, plan_in(log_), wishes_in(log_));
   for (const PeerId& id : choosers) has_changed |= placement_.set_wish(now, id, wish_of(log_, id));
@@ -121,6 +123,11 @@ bool Meeting::may_be_thought_in_a_room(Instant now) {
   if (!order->as<Rooms>()->names.empty()) return true;
   return order->name() != recall_known_ &&
          (now < rooms_open_at_ + kRoomsLinger || moment(now).today < order->stamp + kRoomsLinger / 1ms);
+}
+
+// A node does not know where its user was before it started.
+bool Meeting::may_have_been_in_a_room(Instant now, Instant since) {
+  return since <= in_a_room_at_ || (since < first_placed_at_ && may_be_thought_in_a_room(now));
 }
 
 // Words go only to the audience that their writer names. None need be named where there can be no doubt.

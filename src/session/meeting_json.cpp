@@ -40,6 +40,7 @@ constexpr std::array kEnds{"unknown", "", "left", "last heard", "admitted"};
 constexpr std::array kWitnesses{"last heard", "roughly", "or later"};
 
 constexpr size_t kMaxActBytes = 16 * 1024;
+constexpr int64_t kLatestUs = int64_t{1} << 50;  // 35 years after a machine has started
 
 Kind flag_kind(size_t place) { return static_cast<Kind>(static_cast<size_t>(Kind::present) + place); }
 const char* word_for(auto value, const auto& words) { return words[static_cast<size_t>(value)]; }
@@ -182,18 +183,27 @@ CaptionRequest take_caption(Fields& fields) {
   fields.take("line", caption.line);
   fields.take("ago_ms", caption.ago_ms);
   fields.take("done", caption.done);
+  int64_t since_us = 0;
+  fields.take("since", since_us);
+  if (since_us != 0) caption.since = Instant{} + std::clamp<int64_t>(since_us, 0, kLatestUs) * 1us;
   for (std::string* text : {&caption.text, &caption.speaker}) *text = as_typed(*text);
   return caption;
 }
 
+EntryId take_entry_id(const char* key, Fields& fields) {
+  std::array<uint8_t, sizeof(EntryId)> bytes{};
+  fields.take(key, bytes);
+  EntryId id = 0;
+  for (const uint8_t byte : bytes) id = id << 8 | byte;
+  return id;
+}
+
 KeptVoteRequest take_kept_vote(Fields& fields) {
   KeptVoteRequest vote;
-  std::array<uint8_t, sizeof(EntryId)> question{};
   int64_t choice = 0;
   fields.take("key", vote.key);
-  fields.take("question", question);
+  vote.question = take_entry_id("question", fields);
   fields.take("choice", choice);
-  for (const uint8_t byte : question) vote.question = vote.question << 8 | byte;
   vote.choice = static_cast<uint8_t>(std::clamp<int64_t>(choice, 0, UINT8_MAX));
   return vote;
 }
@@ -282,6 +292,7 @@ Result<ActRequest> parse_act(std::string_view text) {
     return fields.finish(request);
   }
   if (word == "caption") return fields.finish(take_caption(fields));
+  if (word == "saved") return fields.finish(SavedRequest{take_entry_id("id", fields)});
   if (word == "kept_vote") return fields.finish(take_kept_vote(fields));
   if (word == "transcribe") {
     TranscribeRequest request;

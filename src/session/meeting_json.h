@@ -35,6 +35,10 @@ struct VotesRequest {
 struct ConfirmRequest {
   meeting::Matter matter = meeting::Matter::chat;
 };
+// Asks whether a caption that was pending is saved by now.
+struct SavedRequest {
+  meeting::EntryId id = 0;
+};
 // This client writes down all that is said, or has finished doing so.
 struct TranscribeRequest {
   bool on = true;
@@ -47,7 +51,7 @@ struct MinutesRequest {
 };
 using ActRequest = std::variant<meeting::Action, FlagRequest, OrganiserKeyRequest, SpreadRequest, JoinRequest,
                                 VotesRequest, ConfirmRequest, meeting::CaptionRequest, TranscribeRequest,
-                                KeptVoteRequest, CarryOnRequest, MinutesRequest>;
+                                KeptVoteRequest, CarryOnRequest, MinutesRequest, SavedRequest>;
 
 Result<ActRequest> parse_act(std::string_view json);
 

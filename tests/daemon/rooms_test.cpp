@@ -59,6 +59,34 @@ TEST_F(AWorkingGroup, IsNotPlayedToASpeechEngineAndTheTranscriptMarksThatTime) {
   EXPECT_TRUE(eventually([&] { return tell(ben, "transcript").out.find(" s]") != std::string::npos; }));
 }
 
+TEST_F(AWorkingGroup, LeavesNoLineInAPipeForEverybodysCaptions) {
+  ASSERT_EQ(tell(ada, "chair captioner Ben").exit_code, 0);
+  recall();
+  const auto caption = [&](const std::string& input) {
+    return fmt::format("({}) | tidemesh caption --state {}", input, ben.state());
+  };
+  const auto wait_for = [&](const char* file) {
+    return fmt::format("until [ -e {} ]; do sleep 0.1; done", folder / file);
+  };
+  const auto shows = [&](const char* word) {
+    return eventually([&] { return tell(ben, "transcript").out.find(word) != std::string::npos; });
+  };
+  Process typist{caption(fmt::format("echo before; {}; echo beside; {}; echo secret", wait_for("opened"),
+                                     wait_for("recalled")))};
+  ASSERT_TRUE(shows("before"));
+  ASSERT_EQ(tell(ada, "chair open-rooms 1 --by choice").exit_code, 0);
+  ASSERT_TRUE(eventually([&] { return !tell(ben, "rooms").out.starts_with("No working groups"); }));
+  write_file(folder / "opened", "");
+  ASSERT_TRUE(shows("beside"));
+  ASSERT_EQ(tell(ben, "room 1").exit_code, 0);
+  recall();
+  write_file(folder / "recalled", "");
+  EXPECT_EQ(typist.wait(), 1);
+  EXPECT_THAT(typist.err(), HasSubstr("working group"));
+  EXPECT_EQ(run(caption("echo after")).exit_code, 0);
+  EXPECT_THAT(tell(ben, "transcript").out, testing::AllOf(HasSubstr("after"), Not(HasSubstr("secret"))));
+}
+
 TEST_F(AWorkingGroup, IsWrittenToOnlyByItsNumberAndNeverReplacedByEverybody) {
   EXPECT_THAT(tell(ben, "chat unmeant").err, HasSubstr("chat --room 1"));
   EXPECT_THAT(tell(ben, "chat --room 1 early").out, HasSubstr(" to room 1"));

@@ -232,22 +232,29 @@ ActionReply Hub::act(ApiSession& session, const meeting::Action& action) {
   return reply;
 }
 
-ActionReply Hub::act(ApiSession&, const meeting::CaptionRequest& request) {
+ActionReply Hub::act(ApiSession&, meeting::CaptionRequest request) {
   host_.read_date();
   presence_.note_use();
   if (const Result<> ready = node_.meeting().check_caught_up(host_.now()); !ready)
     return ActionReply{tl::unexpected{ready.error()}};
   meeting::Meeting& meeting = node_.meeting();
+  if (request.since) request.since = api_clock().to_host(*request.since);
   const Result<uint64_t> line = meeting.caption(host_.now(), request);
   if (!line) return ActionReply{tl::unexpected{line.error()}};
-  const std::string json = fmt::format(R"({{"line":{}}})", *line);
-  if (!request.done || !keeper_) return ActionReply{json};
+  if (!request.done || !keeper_) return ActionReply{fmt::format(R"({{"line":{}}})", *line)};
   const meeting::CaptionBook::Row* row = meeting.history().captions().last_before(
       captioning(meeting.log()).value().order, node_.id(), *line + 1);
   if (row == nullptr || row->line != *line) return ActionReply{fail("this node could not keep that caption")};
   return ActionReply::once_entry_is_kept(
-      host_.now(), *keeper_, json, row->id,
+      host_.now(), *keeper_, fmt::format(R"({{"line":{},"id":"{}"}})", *line, message_id(row->id)), row->id,
       "the message is on its way, so do not send it again, but nobody has saved it");
+}
+
+ActionReply Hub::act(ApiSession&, SavedRequest request) {
+  if (!keeper_ || !node_.meeting().history().holdings().archive().has_body(request.id))
+    return ActionReply{fail("this node holds nothing with that id")};
+  return ActionReply::once_entry_is_kept(host_.now(), *keeper_, done_json(), request.id,
+                                         "nobody has saved it");
 }
 
 ActionReply Hub::act(ApiSession& session, TranscribeRequest request) {

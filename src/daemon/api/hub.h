@@ -74,7 +74,8 @@ class Hub {
   ActionReply act(ApiSession& session, const KeptVoteRequest& request);
   ActionReply act(ApiSession& session, ConfirmRequest request);
   ActionReply act(ApiSession& session, CarryOnRequest);
-  ActionReply act(ApiSession& session, const meeting::CaptionRequest& request);
+  ActionReply act(ApiSession& session, meeting::CaptionRequest request);
+  ActionReply act(ApiSession& session, SavedRequest request);
   ActionReply act(ApiSession& session, JoinRequest request);
   ActionReply act(ApiSession& session, TranscribeRequest request);
   ActionReply act(ApiSession& session, const MinutesRequest& request);
