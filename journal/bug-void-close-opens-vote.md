@@ -17,10 +17,11 @@ Questions and closes are kept before any other void order.
 
 **Not tried:** comparing the appointment's date with the question's, since a result would then depend on a clock.
 
-**Limit.** Of over 128 votes that one dismissed chair held and the organiser never heard of, some still go.
+**Limit.** Those first shared the 256 places, so of 150 votes that the organiser never heard of, 20 went. They now have 2,560 of their own, which is three and a half years of daily votes: `AVote.OutlastsHundredsOfItsOtherVoidVotes`.
+Some bound must stay, since a dismissed chair can go on signing. To keep whatever the keepers have listed would make a log depend on its node's chain, and nodes trust each other by equal logs.
 
 ## Three more from a dismissal
 
 - **Saved captions went the same way,** with the void order that had named their captioner. Those orders are now kept first too: `TheCaptions.AreKeptHoweverManyOtherOrdersItUndoes` failed before.
 - **`chair ballots` printed the vote before a void one,** found by a tester of the operator's tools. Only a close now passes over void questions: `AVote.IsNotOpenedAgainByADismissal`.
-- **Open: names that only a void admission vouched for** lose that in past visits and messages. A ballot keeps it, because its close names the admission, as long as that is among the 256 that are kept. A tester of the fixes showed that mutings pushed it out, and those now go first: `APastCall.KeepsTheNamesOnBallots*` failed before. A void admission cannot count for the past: its date is the dismissed chair's own word, who could so give any past visit any name. Nothing that a third member signed ties the admission to its day, as a countersignature does for a removal, and that would be a new kind of entry. `known.names-of-a-dismissed-chair`
+- **Open: names that only a void admission vouched for** lose that in past visits and messages. A ballot keeps it, because its close names the admission, as long as that is among the 256 that are kept. A tester of the fixes showed that mutings pushed it out, and those now go first: `APastCall.KeepsTheNamesOnBallots*` failed before. A void admission cannot count for the past: its date is the dismissed chair's own word, who could so give any past visit any name. Nothing that a third member signed ties the admission to its day, as a countersignature does for a removal, and that would be a new kind of entry. The keepers could list admissions as they do questions. But a node is whole only while it holds every listed order, and old admissions are let go. `known.names-of-a-dismissed-chair`

@@ -9,8 +9,10 @@ namespace {
 constexpr size_t kKeptByStamp = 2;
 // The past also rests on earlier admissions and removals. This is five years of monthly renewals.
 constexpr size_t kAdmissionsKeptByStamp = 64;
-// A dismissed chair can go on signing. This has room for a lock on 5,000 people.
-constexpr size_t kMostLapsed = 256;
+// A dismissed chair can go on signing. So there is room for three years of daily votes, which are part of the
+// record even when they are void, and beside them for a lock on 5,000 people.
+constexpr std::array<size_t, 2> kMostLapsed{2560, 256};
+constexpr size_t kOfTheRecord = 0;
 // Beside those that nothing has replaced, so that a node which lacks one link of the chain still follows it.
 constexpr size_t kRecentNamed = 8;
 // A closing keeps its roll while a live order names it among its first, and until more whole rolls than this
@@ -44,10 +46,12 @@ uint64_t page_of(const Entry& order, const Fingerprint& name) {
   return order.witness ? RollPage::kMostPages : RollPage::page_of(name, RollPage::kMostPages);
 }
 
+size_t room_if_lapsed(const Entry& order) {
+  return order.is<Question, VoteClosed, Captioner>() ? kOfTheRecord : 1;
+}
+
 // Each comes after the order that it goes with. Or which are kept would depend on which came first.
-// The record rests on votes and captioners even when they are void, so no other order may take their room.
 std::pair<int, EntryId> rank_if_lapsed(const Entry& order) {
-  if (order.is<Question, VoteClosed, Captioner>()) return {-1, order.name()};
   if (order.as<Redating>()) return {4, order.name()};
   // These are many, and matter for a moment. A closed vote names the admissions of its voters.
   if (order.is<Mute, LowerHand, CameraOrder, Spotlight>()) return {3, order.name()};
@@ -88,7 +92,7 @@ bool Ledger::has_grounds(const Entry& order) const {
 
 bool Ledger::drops_votes() const {
   return std::ranges::any_of(signers_ | std::views::values, [](const Signer& signer) {
-    return signer.lapsed.size() >= kMostLapsed && signer.lapsed.rbegin()->first < 0;
+    return signer.lapsed[kOfTheRecord].size() >= kMostLapsed[kOfTheRecord];
   });
 }
 
@@ -108,8 +112,9 @@ bool Ledger::is_spent(const Entry& order) const {
     return true;
   const Chairs::Force force = chairs_.force_of(order, veil_of(key_, order.fingerprint()));
   if (force == Chairs::Force::lapsed && signers_.contains(order.author)) {
-    const auto& lapsed = signers_.at(order.author).lapsed;
-    return lapsed.size() >= kMostLapsed && rank_if_lapsed(order) > *lapsed.rbegin();
+    const size_t room = room_if_lapsed(order);
+    const auto& lapsed = signers_.at(order.author).lapsed[room];
+    return lapsed.size() >= kMostLapsed[room] && rank_if_lapsed(order) > *lapsed.rbegin();
   }
   return force == Chairs::Force::none || outranking(order).size() >= kept_by_stamp(order);
 }
@@ -204,14 +209,15 @@ Ledger::Change Ledger::add(const Entry& entry) {
 
   const Chairs::Force force = chairs_.force_of(entry, order.name);
   order.counts = force == Chairs::Force::full;
-  if (!order.counts) signer.lapsed.insert(rank_if_lapsed(entry));
+  const size_t room = room_if_lapsed(entry);
+  if (!order.counts) signer.lapsed[room].insert(rank_if_lapsed(entry));
   enter(order);
   const Entry* annexed = find(annexed_to(entry));
   const Subject subject = annexed && entry.as<Redating>() ? annexed->subject() : entry.subject();
   rank(subject, matters_[subject]);
   change.subjects.insert(subject);
   if (is_annex(entry) && !entry.as<Redating>()) with_rolls_.insert(annexed_to(entry));
-  if (!order.counts && (chairs_.term_of(entry.author) || signer.lapsed.size() > kMostLapsed))
+  if (!order.counts && (chairs_.term_of(entry.author) || signer.lapsed[room].size() > kMostLapsed[room]))
     review(entry.author, change);
   if (orders_.contains(entry.name())) trim(entry, change);
   if (subject == kDoor || subject == kLink || entry.as<Roll>() || entry.as<Rooms>() ||
@@ -340,16 +346,20 @@ void Ledger::review(const PeerId& chair, Change& change) {
   }
   std::set<Subject> changed;
   std::vector<EntryId> needless;
-  signer.lapsed.clear();
+  signer.lapsed = {};
   for (const auto& [name, force] : forces) {
     Order& order = orders_.at(name);
     const bool counts =
         force == Chairs::Force::full || (force == Chairs::Force::revived && !taken_back.contains(name));
     if (std::exchange(order.counts, counts) != counts) changed.insert(order.entry->subject());
     if (force == Chairs::Force::none) needless.push_back(name);
-    if (force == Chairs::Force::lapsed) signer.lapsed.insert(rank_if_lapsed(*order.entry));
+    if (force == Chairs::Force::lapsed)
+      signer.lapsed[room_if_lapsed(*order.entry)].insert(rank_if_lapsed(*order.entry));
   }
-  for (const auto& [place, name] : signer.lapsed | std::views::drop(kMostLapsed)) needless.push_back(name);
+  for (size_t room = 0; room < kMostLapsed.size(); ++room) {
+    for (const auto& [place, name] : signer.lapsed[room] | std::views::drop(kMostLapsed[room]))
+      needless.push_back(name);
+  }
   for (const Subject& subject : changed) settle(subject, change);
   for (const EntryId name : needless) drop(name, change);
 }
@@ -363,7 +373,7 @@ void Ledger::drop(EntryId name, Change& change) {
   Signer& signer = signers_.at(entry.author);
   signer.orders.erase(name);
   signer.by_page.at(page_of(entry, order->name)).erase(name);
-  signer.lapsed.erase(rank_if_lapsed(entry));
+  signer.lapsed[room_if_lapsed(entry)].erase(rank_if_lapsed(entry));
   signer.certificates -= entry.as<Certificate>() != nullptr;
   certificates_ -= entry.as<Certificate>() != nullptr;
   orders_.erase(name);
@@ -426,7 +436,8 @@ std::vector<const Entry*> Ledger::standing_orders_of(const PeerId& chair) const 
 
 std::vector<const Entry*> Ledger::void_orders_of(const PeerId& chair) const {
   std::vector<const Entry*> orders;
-  for (const auto& [place, name] : peek(signers_, chair).lapsed) orders.push_back(find(name));
+  for (const auto& [place, name] : peek(signers_, chair).lapsed | std::views::join)
+    orders.push_back(find(name));
   return orders;
 }
 

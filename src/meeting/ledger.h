@@ -106,7 +106,8 @@ class Ledger {
   };
   struct Signer {
     std::set<EntryId> orders;
-    std::set<std::pair<int, EntryId>> lapsed;  // in the order in which they are kept
+    // Those of the record, and the others, each in the order in which they are kept.
+    std::array<std::set<std::pair<int, EntryId>>, 2> lapsed;
     // By the page of the longest dismissal on which each falls. Those with witnesses come after the last.
     std::map<uint64_t, std::set<EntryId>> by_page;
     size_t certificates = 0;

@@ -1,4 +1,3 @@
 known_cpp_bug(false-witness meeting FalseWitness CannotHelpADismissedChairToRemoveSomebody)
 known_cpp_bug(unknown-witness meeting Doors ARemovalOutlastsItsChairThoughOnlyNewcomersHoldIt)
 known_cpp_bug(names-of-a-dismissed-chair meeting APastCall KeepsTheNamesThatADismissedChairVouchedFor)
-known_cpp_bug(many-void-votes meeting AVote OutlastsAnyNumberOfItsOtherVoidVotes)

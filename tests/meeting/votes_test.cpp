@@ -382,7 +382,7 @@ TEST_F(AVote, OutlastsTheOtherVoidOrdersOfABusyChair) {
   }
 }
 
-TEST_F(AVote, DISABLED_OutlastsAnyNumberOfItsOtherVoidVotes) {
+TEST_F(AVote, OutlastsHundredsOfItsOtherVoidVotes) {
   ASSERT_TRUE(act(ada, {Verb::appoint, cy.id().to_string()}));
   cy.side = di.side = 1;
   for (int each = 0; each < 150; ++each) {
