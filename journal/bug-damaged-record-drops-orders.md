@@ -15,8 +15,13 @@ Members can make checksums, and could hide a record inside an entry, where the s
 
 **Found by** the review of b8965d0, in its part on the record.
 
-## Left: the order that was in the damaged record
+## The order that was in the damaged record
 
-A node that is alone serves by the orders that are left, so it takes in a guest whose removal it has lost: `known.damaged-and-alone`. One member who has the order ends that (`ADamagedRemoval.HoldsOnceAMemberHasCome`).
+A node that was alone served by the orders that were left, so it took in a guest whose removal it had lost. The lost record may be the removal of any key, so only serving nobody is safe.
+That was first left, since a host whose only company is guests would have been shut for good by one bad sector. With keepers, `carry-on` ends a loss. So such a node now serves no guest until it has met a member or the loss has ended (`Knowledge::damaged`).
 
-The lost record may be the removal of any key, so only serving nobody is safe. But a loss ends only when a sound member comes, and a host whose only company is guests has none. Its meeting would be shut for good by one bad sector. To let a chair end that wait needs a new order, which was not built.
+**Tests.** `ADamagedRemoval.HoldsWhileItsNodeIsAlone` failed before, and `.KeepsGuestsWaitingOnlyUntil*` hold the other side. A torn record, or damage to the history alone, keeps nobody waiting.
+
+**Not chosen.** To write each removal twice costs no wait, but one bad sector takes both copies.
+
+**Left.** The first member whom it meets may lack the removal too, or be the one who was removed: `known.only-the-ignorant`. A node that is a majority by itself, and whose pledge is whole, ends its own loss at once.

@@ -11,23 +11,21 @@ Each bug's figures, seeds and entry, as they stood when [the manual's list](../d
 - Only the organiser's key can [carry on](../docs/keepers.md), or name the first keepers after an upgrade. If it is lost along with a majority, writes stay pending for good. Back it up with `chair export-key`.
 - What a call with no majority left pending stays so while most of the keepers [may not read it](../docs/keepers.md). Only `close-vote` says so. Admit those keepers.
 - If the only chair misses a meeting's second call, and no relay is there, that call has no majority.
-- A node with a damaged folder exits 1 until it meets a member who has the history. While it is alone, it [serves by the orders that are left](bug-damaged-record-drops-orders.md). `known.damaged-and-alone`
 - A message that a clock has dated over half an hour back can pass for one of [an earlier call](../docs/security.md), at a member who missed it as it was sent and whom no chair has admitted. Admit that member. `TIDEMESH_DRAWN_SEEDS=5006,1 test_meeting --gtest_filter='Seeds/DrawnWithAFlood.*'`
 - What a node dated by a wrong clock stays wrong and unmarked if that run meets no other node, or if its clock is set forward after its only company has gone and none of those was a guest with a right clock. `known.run-that-met-nobody`
 - A copied folder and its original displace each other for some seconds before one stops, and commands there can fail meanwhile. `./dev bugs twins-chat` checks that no whole answer lacks a message.
 - A node that wakes after a night can list somebody who left meanwhile for half a minute, while it says that its list is partial. The attendance is right. `known.waker-lists-a-leaver`
 - With a long history, `attendance` or an order by name holds up frames for over 100 ms. `bench/cost/commands.py`
-- `record` exits 0, and only names them, if two muted members drop out over 3 s apart, find only each other, and talk. [Nothing tells that](speech-at-its-source.md#choices-within-it) from two closed lids.
+- `record` exits 0, and only names them, if two muted members drop out over 3 s apart, find only each other, and talk. [Nothing tells that](speech-at-its-source.md#two-who-find-each-other) from two closed lids.
 - After an upgrade with some 100,000 rows, the organiser's node takes over a minute to save them, and answers exit 3 meanwhile.
 - `tidemesh transcript` does not read the `captions` folder that unreleased builds up to bf8af86d kept in the state folder. Its files stay there, as lines of JSON. Print those transcripts with that build.
 - A dismissal that undoes an admission also takes the vouched name from that person's past visits and messages, [and from ballots if it undoes over 256](bug-void-close-opens-vote.md#three-more-from-a-dismissal). Dismiss a chair only once your node has heard of its orders. `known.names-of-a-dismissed-chair`
-- Of over 128 votes that a dismissed chair held and the organiser had not heard of, some go from the record. A former chair with a changed program can close or dispute a question that an earlier build asked. `known.many-void-votes`
+- A former chair with a changed program can close or dispute a question that an earlier build asked.
 - A caller's vote that the bridge hands in again has no name if their visit was lost with the node's disk.
 - During a call on lines of 1 Mbit/s, `chat` and `attendance` can [exit 1 for many minutes](promises-check.md) while several nodes keep asking, even once all rows have come. Let one ask at a time, or ask after the call. `check/probes.py small-side`
 - Hands that are raised on two sides of a long cut can be listed some seconds out of order, where clocks are wrong.
 - `chair report` exits 0 without the start of a call that began beyond a cut, if the chair still had company. It exits 3 for nothing if its only company crashed before the call and speaks at once on coming back. `known.report-beyond-a-cut`, `known.report-after-a-lone-crash`
 - If 600 vote within a few seconds, a ballot [takes some seconds to be saved](large-votes.md), and a few are still pending when `vote` ends. So do answers, if all ask at once. `bench_record_in_a_call`
-- `tidemesh caption` exits 0 for a line that is still pending, though it says so.
 - In a vote of thousands, members' counts can be half a minute behind where many have thin uplinks. [The trial](votes.md#measured)
 - After a rush into a meeting of thousands, the head count can be a seventh too high, while the page says *about*, and names can take half a minute or more to come. [The trial](state-of-thousands.md#the-head-count)
 - While a node hears no chair, it cannot always tell whose date is right. With a slow clock, and alone with a holder who lies, it honours an expired certificate. And if most of the regulars around it have dates far ahead, it takes good ones for expired. `tidemesh chair` then says that no chair has confirmed the date. Set the clocks right. `known.slow-clock-and-liar`, `known.outvoted-date`
@@ -49,7 +47,7 @@ Each bug's figures, seeds and entry, as they stood when [the manual's list](../d
 - A stranger who can see a guest's packets, and forge its address or outrun them, can spoil its handshake and so keep that guest from connecting. Browsers have no defence against that, but the page tries TCP too, and says that handshakes are failing. One who is connected is safe. `known.forged-handshake`
 - A changed node that has spent some hours of a processor's time on one meeting can race the news of a guest who begins to send. Where it wins, that guest is unseen and unheard for up to 10 s, until its host has sent it on under a new run, and the cheat can then try again. It gains no frame and no name. Remove that member. `EqualClaims.AGuestIsListedThoughAnEqualClaimToItsRunCameFirst` plays one round.
 - A changed node that passes streams on can withhold them, and lie about why. Its viewers lose up to a second or so before they go elsewhere, or a few seconds if it says that it lacks them, is overloaded or gets them across a cut, and can be caught again after half a minute. They stay if it keeps back under one frame in twenty, or if nobody else can get those streams. Remove that member. `known.false-pause`
-- A program that sends `say` with no `audience` writes to the room that its node is in by then. A line that is piped into `tidemesh caption` goes to everybody if a recall comes before the node has read it. See [working groups](../docs/rooms.md).
+- A program that sends `say` with no `audience` writes to the room that its node is in by then. See [working groups](../docs/rooms.md).
 - While Tidemesh is stopped, another user of the same computer can take its page's port. If you then reload the page or open its address, their page runs with your page's camera permission and stored drafts. It can later use your node in two cases: on Windows, by a program of theirs; and in Firefox, if their tab stays open and you click in it. On a shared computer open the page only while Tidemesh runs. `known.squatter-popup-in-firefox`
 
 ## Late or wrong frames

@@ -15,6 +15,7 @@ bool allows(const Footing& footing, Deed deed) {
     case Deed::seat_guests:
       return is_admitted || footing.has_lapsed;
     case Deed::serve_guests:
+      return is_in && footing.knowledge != Knowledge::damaged;
     case Deed::sign:
       return is_in;
     case Deed::serve_members:

@@ -27,6 +27,7 @@ enum class Deed : uint8_t {
 enum class Knowledge : uint8_t {
   lacking,  // it has heard of more, or has yet to ask
   alone,    // it has heard of no more, and finds nobody to ask
+  damaged,  // the same, but its log has lost records, of which any may be a removal
   current,
 };
 

@@ -7,7 +7,8 @@ namespace tidemesh::meeting {
 
 Knowledge Meeting::knowledge(Instant now) const {
   if (catch_up_.done()) return Knowledge::current;
-  return mesh_.linked().empty() && catch_up_.is_alone(now) ? Knowledge::alone : Knowledge::lacking;
+  if (!mesh_.linked().empty() || !catch_up_.is_alone(now)) return Knowledge::lacking;
+  return history_.may_lack_orders() ? Knowledge::damaged : Knowledge::alone;
 }
 
 Footing Meeting::footing(Instant now) const {
@@ -37,6 +38,7 @@ Standing Meeting::shown_to(Instant now, const Member* guest) const {
   const Footing own = footing(now);
   if (own.shown() == Standing::catching_up) return Standing::catching_up;
   if (guest == nullptr) return std::max(own.user, own.standing);
+  if (own.knowledge == Knowledge::damaged) return Standing::catching_up;
   // They wait with their host, but for one who can admit it.
   const bool must_wait = own.has_lapsed && !log_.is_chair(guest->id);
   return std::max(standing(guest->id), must_wait ? Standing::waiting : Standing::admitted);

@@ -146,7 +146,7 @@ Result<> Meeting::submit(Instant now, Entry entry) {
   if (entry.as<Ticket>() && !may_show_ticket(log_, entry.author, entry.as<Ticket>()->key)) return {};
   notice_absence(now);
   // What keeps its host out is not the guest's to mend.
-  if (!entry.as<Ticket>() && !entry.as<Goodbye>() && !may(now, Deed::sign))
+  if (!entry.as<Ticket>() && !entry.as<Goodbye>() && !may(now, Deed::serve_guests))
     return check_standing(Standing::catching_up);
   Result<> outcome;
   if (entry.as<Post>()) {

@@ -151,6 +151,36 @@ TEST_F(TheRecord, ShowsAVoteAsPendingUntilTheOrganiserCarriesOn) {
   EXPECT_THAT(tell("amara", "chair show").out, HasSubstr("carried on"));
 }
 
+TEST_F(TheRecord, IsWholeAgainOnceAnOrganiserWithADamagedLogCarriesOnAlone) {
+  leave(ben);
+  leave(amara);
+  in_amaras_store(
+      "f=$(echo *.log); printf damage | dd of=$f bs=1 seek=$(($(stat -c %s $f) - 40)) conv=notrunc");
+  start_amara();
+  ASSERT_TRUE(eventually([&] { return tell("amara", "chair title Alone").exit_code == 0; }));
+  ASSERT_EQ(tell("amara", "chat").exit_code, 1);
+  const Outcome outcome = tell("amara", "chair carry-on");
+  EXPECT_EQ(outcome.exit_code, 0) << outcome.err;
+  EXPECT_EQ(tell("amara", "chat").exit_code, 0);
+}
+
+TEST_F(TheRecord, FailsACaptionOnlyIfItIsStillPendingWhenTheInputEnds) {
+  leave(amara);
+  const Outcome pending = run("echo Alone | tidemesh caption --state " + folder / "ben");
+  EXPECT_EQ(pending.exit_code, 3);
+  EXPECT_THAT(pending.err, HasSubstr("pending"));
+
+  Process typist{
+      fmt::format("(echo Early; until [ -e {} ]; do sleep 0.1; done) | tidemesh caption --state {}",
+                  folder / "end", folder / "ben")};
+  ASSERT_TRUE(eventually([&] { return typist.out().find("Pending") != std::string::npos; }));
+  start_amara();
+  ASSERT_TRUE(eventually([&] { return tell("ben", "chat Back").exit_code == 0; }));
+  write_file(folder / "end", "");
+  EXPECT_EQ(typist.wait(), 0) << typist.err();
+  EXPECT_THAT(tell("amara", "transcript --all").out, testing::AllOf(HasSubstr("Alone"), HasSubstr("Early")));
+}
+
 TEST_F(TheRecord, IsWholeAtAChairWhoseOnlyMemberHasClosedTheLid) {
   ben->signal(SIGSTOP);
   expect_all("amara", 0, "");

@@ -3,7 +3,6 @@ known_cpp_bug(slow-clock-and-liar meeting ExpiredCertificate NorIfItsHolderLiesA
 known_cpp_bug(outvoted-date meeting GoodCertificate NorByMostOfTheRegulars)
 
 known_cpp_bug(waker-lists-a-leaver meeting AnAbsence LeavesNobodyOfYesterdayListedOnceTheirSealHasCome)
-known_cpp_bug(damaged-and-alone meeting ADamagedRemoval HoldsWhileItsNodeIsAlone)
 
 # What a wrong clock has dated, with nobody there to show it.
 known_cpp_bug(run-that-met-nobody meeting ASlowClock OfARunThatMetNobodyMisdatesNoMessage)

@@ -27,11 +27,26 @@ TEST_F(ADamagedRemoval, HoldsOnceAMemberHasCome) {
   EXPECT_FALSE(would_serve_mal());
 }
 
-// An open bug: see docs/known-issues.md.
-TEST_F(ADamagedRemoval, DISABLED_HoldsWhileItsNodeIsAlone) {
+TEST_F(ADamagedRemoval, HoldsWhileItsNodeIsAlone) {
   gather(ada);
   ASSERT_TRUE(ada.run->meeting.history().has_loss());
   EXPECT_FALSE(would_serve_mal());
+}
+
+TEST_F(ADamagedRemoval, KeepsGuestsWaitingOnlyUntilAMemberComes) {
+  gather(ada);
+  ASSERT_FALSE(ada.run->meeting.serves_guests());
+  gather(bo);
+  EXPECT_TRUE(ada.run->meeting.serves_guests());
+}
+
+TEST_F(ADamagedRemoval, KeepsGuestsWaitingOnlyUntilTheOrganiserCarriesOn) {
+  gather(ada);
+  ASSERT_FALSE(ada.run->meeting.serves_guests());
+  disks_work = true;
+  ASSERT_TRUE(ada.run->meeting.carry_on(now));
+  pass(3s);
+  EXPECT_TRUE(ada.run->meeting.serves_guests());
 }
 
 }  // namespace

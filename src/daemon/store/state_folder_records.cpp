@@ -94,8 +94,11 @@ Bytes StateFolder::load_log(const Invitation& meeting) const {
   folder_.sync(path.filename().string());
   Bytes log = patiently([&] { return read_records(path); }, std::mem_fn(&Records::is_whole)).bytes;
   if (const Result<> whole = check_records(path, log, meeting); !whole)
-    spdlog::warn("{}; the call goes on, and what other members still hold is fetched again",
-                 whole.error().message);
+    spdlog::warn("{}; the call goes on, and what other members still hold is fetched again{}",
+                 whole.error().message,
+                 meeting::has_lost_records(log, meeting::Log{meeting.secret}.key())
+                     ? ". Guests wait until one comes, or the organiser gives `tidemesh chair carry-on`"
+                     : "");
   return log;
 }
 

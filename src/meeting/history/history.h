@@ -84,6 +84,7 @@ class History {
   Keeping& keeping() { return keeping_; }
   bool is_copy() const { return soundness_.is_copy(); }
   bool has_loss() const { return soundness_.has_loss(); }
+  bool may_lack_orders() const { return soundness_.may_lack_orders(); }
   // How many other members are known to have it on their disks, up to three. Nothing while it is pending.
   std::optional<size_t> copies(EntryId id) const;
   // The last finished caption that this node has taken from that author in this run, or zero.

@@ -20,6 +20,8 @@ class Soundness {
   void note_run(RunTag run);
 
   bool has_loss() const { return condition_.state == Condition::State::damaged || archive_.lacks_lost(); }
+  // The loss is in its log, and so may be of any order.
+  bool may_lack_orders() const { return has_loss() && at_start_.state == Condition::State::damaged; }
   // At the start its log told of a run, and its history had nothing of any.
   bool had_only_a_log() const { return had_only_a_log_; }
   // It has founded the meeting, or has had all that was saved, and has lost nothing since.
