@@ -33,7 +33,6 @@ A round is cheap enough to run all through a recording, so one mechanism gives t
 
 - **Unknown is a third state.** A span is unknown while its source gives no account of it, and can then become covered, or missed. So a cut that heals with nothing said now exits 0. Skipped frame numbers could not be taken back, and every listener counted them as lost.
 - **One who falls silent alone is named, and fails nothing.** A closed lid and a cut are the same bytes. But somebody who is alone beyond a cut is heard by nobody, and all who are still answering show that they are not with them. Two who stop within 2.5 rounds of each other may be together, and so may a host and its guests.
-  What is left is two who drop out at different times and then find only each other. To fail on every silent member would close that, and would exit 3 on each day with a closed lid.
 - **Hearsay.** A stranger can come, speak and go beyond a cut, and all who are known then come back with a count of zero. So a node that has missed a round also names the voices that it heard meanwhile.
 - **A feed must say goodbye.** Without `-rtpflags send_bye`, ffmpeg 5.1's end and its crash are the same bytes:
 
@@ -59,13 +58,26 @@ A round is cheap enough to run all through a recording, so one mechanism gives t
 - **A guest's tally is any message from its page,** since that tells of its own gaps as it wakes. So guests needed no new message.
 - **An engine's word is in the captions.** Each line says at which run an engine was listening, and a line with no text marks its start and its end. Wherever a run's last word is that it goes on, and that run is gone, every reader puts `[…]`. That needs no word from the dead node.
 
+## Two who find each other
+
+Two muted members drop out at different times, find only each other, and talk. `record` names both, with the times, and exits 0. If they come back before it ends, their frames count as missed, and it exits 1.
+
+That cannot be mended at the recorder. From two closed lids it gets the same datagrams, which is none, so any rule gives both the same exit code.
+
+| rule | why not |
+| --- | --- |
+| Exit 3 whenever two are silent at once | Two closed lids in a call of 600 are an ordinary day. |
+| The same, unless nobody has spoken here since | It spares only lids that close at the very end, and the two can talk then too. |
+| A node that dropped out alone stays mute until it meets somebody who did not | Two people could not talk because a recorder has gone, perhaps for good. A restart would forget the rule. |
+| A node says goodbye as its machine goes to sleep, and any other silence fails | Not built. It needs each system's notice of sleep, and a crash or a lost Wi-Fi would then exit 3. |
+
 ## Measured
 
 | | |
 | --- | --- |
 | `bench_tallies_in_a_call scenarios/call-200.toml 7711 1 11`: two recorders among 200, simulated | Four ends waited 0.6 to 0.9 s, with nobody unknown. Every pair was served. |
 | the same among 600 | Not measured: the one run was stopped before it had printed anything. |
-| `ARecordersNode.AccountsForEveryFrame…`, 300 drawn calls of six | In one, two dropped out 3.3 s apart and found each other. That is the limit above, and the draw now leaves it out. |
+| `ARecordersNode.AccountsForEveryFrame…`, 300 drawn calls of six | In one, two dropped out 3.3 s apart and found each other. That is the limit above. The draw plays it, and demands that such speakers are named. |
 
 ## What went, and what stays
 

@@ -95,6 +95,24 @@ TEST_F(ARecordersNode, TellsLidsThatCloseOneByOneFromACutAndFromASpeaker) {
   EXPECT_EQ(call->machines[0].missed, 0U);
 }
 
+TEST_F(ARecordersNode, NamesTwoWhoDropOutApartAndTalkAndCountsTheirSpeechAsMissedOnceTheyAreBack) {
+  gather(5);
+  for (const size_t who : {1, 2}) {
+    call->machines[who].side = static_cast<int>(who);
+    call->run_for(4s);
+  }
+  call->machines[2].side = 1;
+  call->run_for(10s);
+  const size_t frames = speak(1, 2s);
+  node(1).set_microphone(call->now, false);
+  ASSERT_GT(call->machines[2].played, 0U);
+  const auto names = [&](size_t who) { return testing::Field(&UnknownSpan::source, node(who).id()); };
+  EXPECT_THAT(stop(), testing::UnorderedElementsAre(names(1), names(2)));
+  call->machines[1].side = call->machines[2].side = 0;
+  call->run_for(15s);
+  EXPECT_EQ(call->machines[0].missed, frames);
+}
+
 TEST_F(ARecordersNode, MarksASpeakerWhoCrashesAndIsBackAtOnce) {
   for (const auto& [speaks, crashes] : {std::pair{true, true}, {true, false}, {false, true}}) {
     gather(4);
@@ -157,6 +175,8 @@ TEST_F(ARecordersNode, AccountsForEveryFrameThatAnybodyHasHeard) {
     call->on_frame = [&](size_t at, const PlayFrame& frame) {
       (at == 0 ? played : heard)[frame.source].emplace(frame.stream, frame.number);
     };
+    // They send the recorder what two closed lids do, so it can only name them.
+    std::set<PeerId> met_out_of_reach;
     std::string story;
     const Instant began = call->now;
     for (int step = 0; step < 10; ++step) {
@@ -166,9 +186,9 @@ TEST_F(ARecordersNode, AccountsForEveryFrameThatAnybodyHasHeard) {
       story += fmt::format("{:.1f} s: {} by {} and {}\n", to_seconds(call->now - began), deed, who, other);
       switch (deed) {
         case 0:
-          // Two who drop out at different times, and then find each other, pass for two who are alone.
-          if (call->machines[who].side == 0 && call->machines[other].side == 0)
-            call->machines[who].side = call->machines[other].side = step + 1;
+          if (call->machines[who].side != 0 || call->machines[other].side != 0)
+            met_out_of_reach.insert({node(who).id(), node(other).id()});
+          call->machines[who].side = call->machines[other].side = step + 1;
           break;
         case 1:
           for (Gathering::Machine& each : call->machines) each.side = each.paused = false;
@@ -190,7 +210,8 @@ TEST_F(ARecordersNode, AccountsForEveryFrameThatAnybodyHasHeard) {
     size_t unaccounted = 0;
     for (const auto& [source, frames] : heard) {
       const auto marks = [&](const UnknownSpan& span) {
-        return (span.source == source || span.source == PeerId{}) && !span.is_alone;
+        return (span.source == source || span.source == PeerId{}) &&
+               (!span.is_alone || met_out_of_reach.contains(source));
       };
       if (std::ranges::any_of(spans, marks)) continue;
       for (const auto& frame : frames) unaccounted += !played[source].contains(frame);
