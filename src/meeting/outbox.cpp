@@ -34,7 +34,7 @@ static_assert(kMaxLetterBytes >= kMaxChatBytes + kMaxLabelBytes + 128, "the long
 
 Rate Outbox::usual_pace() const {
   return std::clamp(mesh_.self().strength * (hurried_ ? kHurriedShare : kShareOfUplink), kLeastPace,
-                    kMostPace);
+                    kMostPace * static_cast<double>(downlinks_));
 }
 
 Rate Outbox::pace() const {
@@ -42,7 +42,9 @@ Rate Outbox::pace() const {
                                          kMostPace * static_cast<double>(hurried_askers_)));
 }
 
-void Outbox::note_backlog(Instant now, size_t askers) {
+void Outbox::note_backlog(Instant now, size_t askers, bool is_large_vote) {
+  // Each member takes a third of the most pace in ballots, and a strong node has dozens of thin partners.
+  downlinks_ = is_large_vote ? std::max<size_t>(askers, 1) : 1;
   // A member who only watches needs its uplink too, to ask for repair in time.
   const uint64_t media_bytes = counters_.sent_symbol_bytes + counters_.sent_parity_bytes +
                                counters_.sent_repair_bytes + counters_.sent_guest_bytes +

@@ -55,7 +55,7 @@ class Outbox {
   // While the node is back from an absence and has yet to catch up. No media uses its uplink then.
   void set_hurried(bool hurried) { hurried_ = hurried; }
   // So many members wait for more of the history than has been queued. Call before each flush.
-  void note_backlog(Instant now, size_t askers);
+  void note_backlog(Instant now, size_t askers, bool is_large_vote);
   // That has gone on for some seconds.
   bool has_backlog(Instant now) const;
 
@@ -102,6 +102,7 @@ class Outbox {
   Instant backlog_since_ = kLongAgo;
   Instant backlog_at_ = kLongAgo;
   size_t hurried_askers_ = 0;
+  size_t downlinks_ = 1;  // among which its pace is shared
 };
 
 }  // namespace tidemesh::meeting

@@ -132,6 +132,11 @@ void Exchange::receive(Instant now, Peer from, const Entry& entry, bool pushed) 
   if (is_old || !(pushed || fetcher(section).has_caught_up()))
     return announce(fetcher(section).companions(), id, from);
   if (stub_of(entry)) words_at_ = now;
+  if (ballots && mesh_.members().size() > kLargeMeeting) {
+    large_vote_at_ = now;
+    // A keeper has each ballot first, so all its partners would ask it, and leave it no pace to save them.
+    if (contains(holdings_.chain().keepers(), mesh_.self().id, &keepers::Keeper::id)) return;
+  }
   if (entry.as<Decided>() && now < words_at_ + kBlocksAreAwaitedFor &&
       mesh_.members().size() > kLargeMeeting && pushes_.spend(now, entry.author))
     return push_block(now, entry, from);
@@ -265,7 +270,8 @@ void Exchange::pump(Instant now) {
   if (!untold_.empty() && now >= tell_at_ && !outbox_.is_backed_up()) tell_news(now);
   serve();
   const auto waits = [](const auto& each) { return !each.second.owed.empty(); };
-  outbox_.note_backlog(now, static_cast<size_t>(std::ranges::count_if(contacts_, waits)));
+  outbox_.note_backlog(now, static_cast<size_t>(std::ranges::count_if(contacts_, waits)),
+                       now < large_vote_at_ + kBlocksAreAwaitedFor);
 }
 
 void Exchange::tell_news(Instant now) {

@@ -87,6 +87,7 @@ class Exchange {
   Date date_ = 0;  // the members', at the last tick
   Instant tell_at_ = kLongAgo;
   Instant words_at_ = kLongAgo;  // the latest message, ballot or caption came
+  Instant large_vote_at_ = kLongAgo;
   bool has_news_for_fetchers_ = false;
   Peer served_{};  // last
 };
