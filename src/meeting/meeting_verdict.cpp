@@ -75,8 +75,9 @@ Meeting::Finding Meeting::weigh_proof(Instant asked_at, Instant now, bool needs_
   const bool is_kept_out = own != Standing::admitted && own != Standing::catching_up;
   const Quorum quorum = history_.keeping().quorum(now);
   if (history_.has_loss()) {
+    // An organiser who has just carried on needs nobody.
     const bool may_refill = !is_kept_out && (own == Standing::catching_up || !mesh_.linked().empty() ||
-                                             quorum.state == Quorum::State::here);
+                                             (needs_majority && quorum.state == Quorum::State::here));
     return {{Kind::partial,
              "some of this node's folder is damaged, moved or unreadable, and no member who has the rest has "
              "been here since; see this node's log, or ask a member who was there throughout"},

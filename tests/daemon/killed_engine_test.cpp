@@ -67,7 +67,7 @@ TEST_F(AnEngine, ThatDiesWithItsNodeIsMarkedThoughAnotherCaptionerIsNamedMeanwhi
   node->signal(SIGKILL);
   engine->wait();
   ASSERT_EQ(run("tidemesh chair captioner " + id + at_other).exit_code, 0);
-  ASSERT_EQ(run("echo Later | tidemesh caption" + at_other).exit_code, 0);
+  ASSERT_EQ(run("echo Later | tidemesh caption" + at_other).exit_code, 3);  // the majority has died
   node.emplace("tidemesh join " + other.invitation() + kLocal, folder / "node");
   ASSERT_TRUE(transcript_comes_to_have("Later"));
   EXPECT_NE(at_node("transcript").exit_code, 0);
