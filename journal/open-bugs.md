@@ -25,7 +25,7 @@ Each bug's figures, seeds and entry, as they stood when [the manual's list](../d
 - During a call on lines of 1 Mbit/s, `chat` and `attendance` can [exit 1 for many minutes](promises-check.md) while several nodes keep asking, even once all rows have come. Let one ask at a time, or ask after the call. `check/probes.py small-side`
 - Hands that are raised on two sides of a long cut can be listed some seconds out of order, where clocks are wrong.
 - `chair report` exits 0 without the start of a call that began beyond a cut, if the chair still had company. It exits 3 for nothing if its only company crashed before the call and speaks at once on coming back. `known.report-beyond-a-cut`, `known.report-after-a-lone-crash`
-- If 600 vote within a few seconds, a ballot [takes some seconds to be saved](large-votes.md), and a few are still pending when `vote` ends. So do answers, if all ask at once. `bench_record_in_a_call`
+- If 600 vote within 5 s, [two ballots](large-votes.md) take over a second to be saved. If all ask at once, two answers take over 2 s. `bench_record_in_a_call`
 - In a vote of thousands, members' counts can be half a minute behind where many have thin uplinks. [The trial](votes.md#measured)
 - After a rush into a meeting of thousands, the head count can be a seventh too high, while the page says *about*, and names can take half a minute or more to come. [The trial](state-of-thousands.md#the-head-count)
 - While a node hears no chair, it cannot always tell whose date is right. With a slow clock, and alone with a holder who lies, it honours an expired certificate. And if most of the regulars around it have dates far ahead, it takes good ones for expired. `tidemesh chair` then says that no chair has confirmed the date. Set the clocks right. `known.slow-clock-and-liar`, `known.outvoted-date`

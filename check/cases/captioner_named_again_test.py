@@ -21,7 +21,7 @@ def story(r, control):
         if not control:
             r["a"].must("chair", "captioner", b)
         time.sleep(7)
-        r["b"].must("caption", typed="\n".join(lines[1:]) + "\n")
+        given(r["b"].run("caption", typed="\n".join(lines[1:]) + "\n")[0] == 3, "the lines are not pending")
         given(soon(lambda: r["c"].transcript()[1] == lines), "the lines do not reach c")
     r.meet("abcd")
     time.sleep(5)

@@ -20,7 +20,7 @@ def story(r, control):
         r.stop("b")
         r.start("b", "join")
         given(soon(lambda: r.view("b")["standing"] == "admitted"), "b does not give up its search")
-        r["b"].must("caption", typed="three\n")
+        given(r["b"].run("caption", typed="three\n")[0] == 3, "the line is not pending")
     r.meet("abcd")
     time.sleep(3)
     r["b"].must("caption", typed="four\nfive\n")
