@@ -275,3 +275,8 @@ Somebody who wrote none of it read every changed or deleted line of `tests`, `we
 | `page.picture`, `odd_frames`, `guest_gallery`, `guest_unheard`, `guest_faults` | Yes. They follow the frames to their new threads, and to VP9. | Kept. |
 | `small-side`, `back-after-restart` in `check` | No. Neither can now find an attendance that lacks saved visits, since no interface says when a visit is saved. | Kept. `keepers-oracle` and `DrawnWeeks` judge visits. |
 | the judge | Yes, for every older scenario. Guests who relay now count as upload, so more pairs are eligible. Far partners and rooms have rules of their own, which excuse nothing without them. | Kept. |
+
+**The tests that were moved to `known.`** were played at f408de69 on eight timings each. `one-near-anchor` failed on 5, `bucket-relapse` on 3, `cameras-together` and `chaos-9` on 2, and `long-loop`'s settling on 6, so they stay. `half-lost` failed on none, but [had on 2 of 34](bug-three-unlucky-calls.md) with nothing mended since, so it stays too. `shock-75` is mended, and is an ordinary test again.
+
+**From f408de69 to b467a7b3** the same reader read the changed tests and the product's code, and found no test eased. A pending `caption` must now exit 3, where it exited 0. The drawn recordings play two who drop out apart and meet, which they had left out, and ask only that those are named.
+`closed_tab.test.ts` reads `transcript` twice by a helper that ignores its exit code, as it did at 374181e1. That is not mended.
