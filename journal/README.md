@@ -84,6 +84,8 @@ All the other entries follow, by subject.
 - [speech-first](speech-first.md): where speech is lost on hosts that stall, and its shorter ways.
 - [peer-health](peer-health.md): one table for all that is held against a peer, and what could not be merged.
 - [sound-pairs](sound-pairs.md): a trace of missed frames on 600 real processes, and rules that were drawn within one run.
+- [short-together](short-together.md): why a call on too few cores loses 3% of its speech, and six settings against that.
+- [daily-call-goals](daily-call-goals.md): each goal for busy, late and jittery machines, its result, and what stands in the way.
 - [stragglers](stragglers.md): who is late while others are not; the surcharge again, idle links, and why verdicts stay long.
 - [governor](governor.md): one place that grants every remedy, and the surcharge that won in the simulator and lost on real machines.
 - [corruption](corruption.md): what a relay that lies can do, and for how long.
@@ -138,6 +140,7 @@ All the other entries follow, by subject.
 - [state-of-thousands](state-of-thousands.md): outlines for pages, and a head count that runs ahead of the names.
 - [badges](badges.md): who was in when the door closed, and why doubt lets nobody in.
 - [keepers-offers](keepers-offers.md): a block lists only what a majority holds, and stands in for receipts.
+- [lines-of-the-record](lines-of-the-record.md): what each part of the record is for, what was deleted, and why it is not smaller than at 374181e1.
 - [large-votes](large-votes.md): among hundreds of nodes, ballots and their blocks are pushed past the gossip.
 - [keepers](keepers.md): a few named nodes decide by majority what is saved. It replaces [whole-by-evidence](whole-by-evidence.md), in which an answer was whole only on the word of every known run.
 - [record-review](record-review.md): a second reader tries the new record on real nodes, and checks which tests cover it.
