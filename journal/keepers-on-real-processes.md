@@ -65,9 +65,9 @@ Among 40, 8 and then 6 of 25 ballots took over a second. So did 3 of 26 in the o
 ## Folders of earlier releases
 
 Each program was built from git, and five of its nodes held a call with a crash and an organiser who left early. Those that have votes also had a late ballot, an open vote and a caption.
-After the upgrade all five gave every row with exit 0: 13 from b8965d0 and 5079439, and 16 from 561f9996 and 374181e1. The closed vote kept its result, and the open one closed with all its ballots.
+After the upgrade all five gave every row with exit 0: 13 from b8965d0 and 5079439, and 16 from 561f9996 and 374181e1. The closed vote kept its result, and the open one closed with all its ballots. All four were played again once the keepers were finished, with the same result.
 
-The fixtures in `tests/daemon/old_folders` fit their labels, which is no proof of who wrote them. Each was committed once, after its version. Each version opens its own and prints the stored attendance, and the later two the stored chat and votes. `561f9996-again` was not tried. **There is none from 374181e1.**
+The fixtures in `tests/daemon/old_folders` fit their labels, which is no proof of who wrote them. Each was committed once, after its version. Each version opens its own and prints the stored attendance, and the later two the stored chat and votes. `561f9996-again` was not tried. That of 374181e1 was written later, by `write_call` with that program.
 5079439 crashes when it is built with `-O0`, which cost ten minutes: build old programs with their own flags.
 
 ## The lobby and earlier calls

@@ -193,7 +193,7 @@ TEST(AFolderWithVotesFilesAndCaptions, HasNoWholeTranscriptIfSomebodyStayedAfter
 }
 
 TEST(AFolderWithVotesFilesAndCaptions, OpensWholeAlsoAfterGoingBackAndAfterACrash) {
-  for (const char* version : {"561f9996", "561f9996-again"}) {
+  for (const char* version : {"561f9996", "561f9996-again", "374181e1"}) {
     const ScratchFolder scratch;
     fs::copy(old_call(version) / "state", scratch / "node", fs::copy_options::recursive);
     for (int start = 0; start < 2; ++start) {
