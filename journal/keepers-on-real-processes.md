@@ -121,7 +121,7 @@ From 7331 on the oracle also has a captioner, transcripts, and a caller at each 
 Seed 7342 first showed 26 breaches, all of the transcript. They were the oracle's: `caption` exits 0 for a line that is pending and says "Pending", and we had looked for "pending". `chat` and `vote` do not exit 0 there, and neither should `caption`.
 
 - `broken-handover`, which had broken, and `carry-on` held on seed 7311.
-- **The ordinary days:** none of the chair's 48 reads failed, nor any of the three recordings, and none of the six downloads was named incomplete. The longest command took 0.86 s. That is one run.
+- **The ordinary days:** none of the chair's 48 reads failed, nor any of the three recordings, and none of the six downloads was named incomplete. The longest command took 0.86 s. A second run, once the keepers were finished, gave the same.
 - **A majority** lacks on 0.9 and 1.0% of 20,000 drawn days. That is the author's test, read and run again: it plays the choice of keepers, and no nodes.
 - **Among 5** real nodes a message or a ballot took 0.23 s and an answer 0.17 s, and none of 125 over 0.32 s. [Among 600](large-votes.md) the goal was missed.
 

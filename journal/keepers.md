@@ -15,7 +15,9 @@ Each mend traded a wrong exit 0 for a needless exit 3. A vote could [close at 1 
 | --- | --- | --- |
 | 374181e1, seeds 1 to 200 | 30: 26 closes, 4 reads | 48,486 of 187,919 (26%) |
 | the keepers as first landed, seeds 1001 to 1300 | 1, and none by a wrong answer | 772,532 of 858,523 (90%) |
+| the keepers as finished, seeds 6200001 to 6201000 | 0 | 2,570,508 of 2,854,830 (90%) |
 
+The 1,000 confirmed 515,602 writes and closed 14,438 votes, and the organiser carried on 380 times. They took 56 processor-minutes.
 Those 300 seeds confirmed 130,886 writes and closed 4,472 votes, and the organiser carried on 127 times. Seed 1240 ends with a needless exit 3: the only disk that held four messages is put back from a backup, and their stubs outlive `carry-on`.
 
 The old code was judged leniently: only writes with three receipts counted as confirmed. The new is held to every confirmation, and to visits too. Its stories also gather everybody at each fourth call, and then demand a whole answer, so the two shares are not of quite the same stories.
@@ -53,6 +55,8 @@ Only the chain was built. The others were weighed on paper.
 - A lone folder of 0.1.0 or 0.2.0 first named itself keeper, since its visits are of an older kind and it seemed never to have had company. `EachDiskOperation` found that.
 - A ballot whose first pushes were lost waited 3 s for a walk, and missed a close. A member who is asked for a receipt now fetches what it lacks.
 - When all left at once, the leader dropped the others and marked itself present, 100 ms before it went too. So they were left with a call that seemed to go on. A leaver now waits that long to hear who else is going.
+- `caption` exited 0 for a pending line. To fail for any line that was ever pending would fail a captioner who is first in, so it asks again about each at its end.
+- `carry-on` at a lone node with a damaged log exited 1, though it had worked: a loss with nobody to ask was judged at once.
 - The new kind of entry first had the number of another. A `static_assert` now checks those.
 
 ## What is next
