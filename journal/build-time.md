@@ -46,11 +46,40 @@ Every build with units now has that flag, and the wider rule is back. The linter
 
 That is 0.57. The code has grown since the first table by more than the rule gains.
 
+## The two guided builds
+
+They took 71 processor-minutes, and the plain build about 50 more. Each compilation was timed by itself, at f408de69, on an EPYC that other work kept at a load of 50 to 110. So these are single runs, and only shares mean much.
+
+| processor-seconds | before | after |
+| --- | --- | --- |
+| instrumented: compiling, and linking | 2,405 and 4 | 934 and 527 |
+| optimised: the same | 1,353 and 415 | 910 and 357 |
+| all of `packaging/guided/build`, with its call | 4,256 | **2,786** |
+
+| change | what it gains by itself |
+| --- | --- |
+| What the training call never runs is linked from the plain build: web doors, the page, captions, minutes, and the daemon's commands and store where they are no part of a unit (`packaging/guided/guided.cmake`). | about 960 s, by those files' times in the first column |
+| The instrumented node is optimised as a whole too, so each template's code is generated once. | about 100 s, by subtraction. One unit had gone from 39 s to 22, and we had guessed that the link would take back far less. |
+| GCC collects garbage from 1 GB, not from 256 MB. | about 350 s. One unit took 39.4 s for 44.0, and 1,230 MB for 970. All builds have it, and ccache leaves it out of its hash. |
+
+The units are those of the plain build, since no test would show a clash that only the guided ones had. The trained objects are linked first, or the linker could take a plain copy of a template.
+
+**The node is as quick as before, within what we can measure.** The machine had no counters of instructions. So `bench/cost/deal.py` dealt the three builds out in nine calls, and `perf` sampled the last three:
+
+| | plain | optimised, before | after |
+| --- | --- | --- | --- |
+| cores a node, the mean of nine; after over before ran from 0.93 to 1.11 | 0.110 | 0.099 | 0.100 |
+| samples in the program's own code | 27,740 | 22,006 | 22,183 |
+| samples in the kernel, for comparison | 18,847 | 18,556 | 18,150 |
+
+Both training calls were short of processor. With the new program, `small-call` on real processes served every pair at 400 kbit/s.
+
 ## What could still be cut
 
 | | processor-minutes saved | what stands against it |
 | --- | --- | --- |
-| `./dev build` skips the plain `daemon`, which the optimised one replaces | about 10, by ninja's log | The lab and the demo name the program as a dependency. |
+| no profile for `meeting/` | about 12 | We had taken it to be off a frame's path. It is 7% of the samples in the node's own code. |
+| no late passes and no late inlining in the instrumented build | about 4: one unit took 29 s for 39 | The training call would need more cores, on a laptop too. |
+| `./dev build` skips the plain `daemon` | about 8 | The guided builds now take parts of it, and `./dev demo` would replace the optimised program. |
 | one precompiled header of the standard library in the two guided builds | about 4: 1.2 s on each of two files | |
-| A file of `src/` stays alone only for a name in a header that it can reach. Today those of `lab/` and `tests/` count too. | up to 12, since some 55 files are alone | Each change of the units empties every cache. |
-| no profile for the modules off a frame's path | about 15 | The linker may take a plain copy of a shared template, so the node must be timed again. |
+| A file of `src/` stays alone only for a name in a header that it can reach. Today those of `tests/` keep a dozen alone. | about 4 | Each change of the units empties every cache. |

@@ -82,3 +82,28 @@ Parsing is 55 to 75% of a source's time. No one header is at fault: `meeting/mee
 These are single runs on busy cores, and the first column was taken with `-ftime-report`, which inflates it. Reckon on 40% of both builds, or two to three minutes.
 It was taken out because it was not finished. Of the first 400 sources two did not compile, as a private name (`Draft`, `kLongestMeeting`) met one from a header that they do not include.
 The rest, the sanitized build and the cross builds were not tried. Each set is 110 to 290 MB. It is still the next thing to take. Unity builds were not tried: private names would clash far more.
+
+## The third try
+
+A run at 57db2101 took 30 min 16 s on 32 cores, though most of both builds was there already.
+
+| from, min:s | what ran | idle cores |
+| --- | --- | --- |
+| 0:00 | three units of the daemon's tests | nearly all |
+| 1:13 | the tests that judge timing | nearly all, by design |
+| 3:57 | the tests in real time, the linters, and 95 steps of the sanitized build | few, as far as we know |
+| 11:40 | the end of those tests, and the sanitized daemon's tests being compiled | most |
+| 14:34 | the tests in virtual time: 25,700 s in all, of which 18,500 were sanitized | none, but for the last half minute |
+| 29:28 | the scoreboard | most |
+
+| what was done | reckoned to gain |
+| --- | --- |
+| The daemon's tests are compiled beside the daemon. `add_dependencies` had held them back until it was linked. | up to 3 minutes, and 1 more in a cold optimised build |
+| `https` is declared early. Its one unit takes twice as long as any other, and Ninja 1.11 goes by the order of declaration. | only in a cold build |
+| The linters start with the first build, and are stopped while timing is judged. | up to a minute |
+| The scoreboard runs beside the tests in virtual time, once those in real time have ended. | half a minute |
+| `long.txt` has 23 more tests. | seconds |
+
+No test in real time has more jobs beside it than the 64 that it could meet before, but the last of them may now meet the second lane's tests, where the cores had been idle.
+
+**Order can give little more.** With no cache the work is reckoned at 60,000 core-seconds, which is over 30 minutes with no core idle. The sanitized simulations are the largest part, and their profile is flat: one had 77% in our own code, 12% in ASan's, and no function over 5%.
