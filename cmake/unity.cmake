@@ -4,6 +4,7 @@ option(TIDEMESH_UNITY "Compile several files of a module as one" ON)
 set(TIDEMESH_UNIT_BYTES 64000)  # of source; larger units save little more, and make one edit slower to build
 if(TIDEMESH_UNITY AND CMAKE_CXX_COMPILER_ID STREQUAL GNU)
   add_compile_options(-fno-ipa-modref)  # across files, GCC 12.2's has kept every camera at its floor
+  add_compile_options(${larger_heap})
 endif()
 
 # Sets `local` to the names that TEXT defines in anonymous namespaces, and `shared` to those that it declares in
