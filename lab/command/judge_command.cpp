@@ -11,7 +11,7 @@ Command add_judge_command(CLI::App& app) {
   };
   const auto flags = std::make_shared<Flags>();
   CLI::App* parser = app.add_subcommand("judge", "Judge a run again from the folder that --record wrote");
-  parser->add_option("FOLDER", flags->folder, "See docs/record.md")->required();
+  parser->add_option("FOLDER", flags->folder, "See lab/record/README.md")->required();
   flags->output.add_to(*parser);
   add_threads_flag(*parser, flags->threads);
 

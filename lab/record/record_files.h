@@ -5,7 +5,7 @@
 #include "base/result.h"
 #include "record/record.h"
 
-// A record as a folder of files, in the format of docs/record.md.
+// A record as a folder of files, in the format of lab/record/README.md.
 namespace tidemesh::lab {
 
 // Writes the meeting, this host's faults and lag, and the log of each peer that ran here. The records of

@@ -5,7 +5,7 @@
 #include "record/counters.h"
 #include "record/record.h"
 
-// How a record's types are spelt in JSON: docs/record.md describes it.
+// How a record's types are spelt in JSON: lab/record/README.md describes it.
 namespace nlohmann {
 
 template <>

@@ -5,8 +5,8 @@
 #include "base/time.h"
 
 // One rule for every byte that is sent in case another is lost or late: send it if the misses that it is
-// expected to prevent are worth more than the byte at the uplink's price. docs/redundancy.md has the
-// formulas.
+// expected to prevent are worth more than the byte at the uplink's price. journal/one-allocator.md has
+// the formulas.
 namespace tidemesh {
 
 // Harm and cost are added together, so both are counted in typical symbols on a half-full uplink.

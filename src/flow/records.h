@@ -10,7 +10,7 @@
 #include "base/time.h"
 #include "coding/generation.h"
 
-// The records of a flow, as docs/protocol.md lays them out.
+// The records of a flow, as journal/node-rules.md lays them out.
 //
 // A flow is one gateway's symbols of several streams, packed end to end into numbered bundles of one datagram
 // each. It runs down a steady tree, and each link of that repairs its own losses.
