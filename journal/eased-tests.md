@@ -207,7 +207,7 @@ while other builds ran too and the machine's host took up to a tenth of its time
 
 ## A shock at 75%
 
-**This one is eased.** `call.overload/shock-75` is now `known.shock-75`, which lets it play 98 to 99% from 27 to 29 s. [Its entry](bug-phone-takes-a-far-gateway.md) has the trace.
+**This one was eased, and is restored** with its old limits. For a while `call.overload/shock-75` was a known bug, which could play 98 to 99% from 27 to 29 s. [Its entry](bug-phone-takes-a-far-gateway.md) has the trace.
 
 ## A caller's ballot
 
@@ -278,5 +278,5 @@ Somebody who wrote none of it read every changed or deleted line of `tests`, `we
 
 **The tests that were moved to `known.`** were played at f408de69 on eight timings each. `one-near-anchor` failed on 5, `bucket-relapse` on 3, `cameras-together` and `chaos-9` on 2, and `long-loop`'s settling on 6, so they stay. `half-lost` failed on none, but [had on 2 of 34](bug-three-unlucky-calls.md) with nothing mended since, so it stays too. `shock-75` is mended, and is an ordinary test again.
 
-**From f408de69 to b467a7b3** the same reader read the changed tests and the product's code, and found no test eased. A pending `caption` must now exit 3, where it exited 0. The drawn recordings play two who drop out apart and meet, which they had left out, and ask only that those are named.
+**From f408de69 to ffe43145** the same reader read the changed tests and the product's code, and found no test eased. A pending `caption` must now exit 3, where it exited 0. The drawn recordings play two who drop out apart and meet, which they had left out, and ask only that those are named.
 `closed_tab.test.ts` reads `transcript` twice by a helper that ignores its exit code, as it did at 374181e1. That is not mended.
