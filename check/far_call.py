@@ -172,6 +172,11 @@ class Page(Tab, Party):
             else:
                 self.played.append(Played(at_ms / 1000, *rest))
 
+    def reload(self) -> None:
+        self.run("window.isReloading = true")
+        self.collect()
+        super().reload()
+
     def open(self, panel: str) -> None:
         control = f"document.querySelector('[data-action={panel}]')"
         opens = f"!{control}.hidden && ({control}.ariaExpanded == 'true' || !{control}.click())"

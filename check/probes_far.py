@@ -269,7 +269,7 @@ def far_recorded(r: Room) -> None:
     loud = seconds_of_sound("heard.wav")  # the browser takes some of it for noise
     seen = (f"of {said} s, {heard} s are heard and {captioned:.1f} s captioned with exit {verdict}; "
             f"of {loud} s that are loud, {kept} s are recorded with exit {code}")
-    print(f"  {seen}", flush=True)
+    print(f"  {seen}", *text_of("recorder.txt").splitlines()[1:], sep="\n  ", flush=True)
     is_doubted = verdict or re.search("speech|microphone", text_of("recorder.txt"))
     given(said > 20 and loud > 10, "little was said")
     need(heard > 0.98 * said, seen)

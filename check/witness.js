@@ -1,9 +1,8 @@
 // Runs in a guest's page before its own script, and logs what far_call.py judges: each frame that an encoder gave,
 // each that a decoder was given, and what the page showed. A frame is known by its CRC-32.
-/* global window, document, sessionStorage, Storage, addEventListener, setInterval, VideoDecoder, Worker */
+/* global window, document, Storage, setInterval, VideoDecoder, Worker */
 {
-  const log = (window.witnessed = JSON.parse(sessionStorage.witnessed ?? "[]"));
-  addEventListener("pagehide", () => (sessionStorage.witnessed = JSON.stringify(log)));
+  const log = (window.witnessed = []);
 
   // As a user may choose. Otherwise what is watched would depend on who speaks, and on how busy the machine is.
   const chosen = { view: '"gallery"', fitsComputer: "false" };
@@ -59,6 +58,8 @@
       construct(Encoder, [{ output, error }]) {
         const stream = `${track} ${++encoders}`;
         const noting = (chunk, details) => {
+          // A reload would lose the log of what was sent just before it.
+          if (window.isReloading) return;
           const bytes = new Uint8Array(chunk.byteLength);
           chunk.copyTo(bytes);
           look();

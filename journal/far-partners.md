@@ -67,4 +67,4 @@ We did not restart each node's parts under the new value: 600 would have dropped
 - [Flows](flows.md), which are off, keep the deadline with which their node started.
 - The lab has no event that changes the deadline, so that has not been played at full size.
 - In a small meeting, a guest at 230 ms whose line has been probed can play near cameras within 150 ms. The page still calls it too far, by its round trip.
-- A far partner who comes through a web door has no lane, and has not been tried.
+- A far partner who comes through a web door has no lane. [It was tried](far-partners-on-real-processes.md), with the rest, on real processes.
