@@ -215,6 +215,8 @@ All the other entries follow, by subject.
 - [host-cost](host-cost.md): a wide host ran out of its one core; a record layer of our own, and two threads.
 - [host-loop](host-loop.md): what is left on a host's loop, a packet with one allocation, and why a third was not reached.
 - [failing-hosts](failing-hosts.md): where guests go when the busiest hosts die, and what a short host gives up.
+- [slow-hosts](slow-hosts.md): how much of real-call's loss on real processes is the machines, and three prices for a strained host.
+- [harder-target](harder-target.md): every goal for 1,000 people on 30 installs, against today's figure.
 - [where-the-time-goes](where-the-time-goes.md): the daily call on 600 real processes, phase by phase, beside its limit.
 - [simulator](simulator.md): 600 peers on many threads, with the same result on any number.
 - [real-guests-in-the-lab](real-guests-in-the-lab.md): a browser's window in the simulator, real WebRTC guests in `run`, and what chaos finds with guests.

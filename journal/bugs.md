@@ -437,6 +437,7 @@ One entry for each: how it showed, its cause, the fix, its test, and what the fi
 - [thin-anchor](bug-thin-anchor.md): One member's low cap held a walled camera at its floor.
 - [gateway-behind-a-repeater](bug-gateway-behind-a-repeater.md): An office kept a slow gateway that shared its slow hop with a colleague.
 - [lone-viewer-on-a-slow-path](bug-lone-viewer-on-a-slow-path.md): A stream's only viewer stayed dark when its direct path was slow.
+- [short-host-sends-nothing](bug-short-host-sends-nothing.md): A host that could not send a camera with no thumbnail to every guest sent it to none.
 
 ## Caps, steady rates and the 98%
 
