@@ -18,9 +18,9 @@ Figures are simulated unless they say *real,* on seeds that nothing was tuned on
 | a useful byte in `browser-200`; seed 961 | 1.6 bytes | 2.34 bytes | **missed** |
 | `browser-call`, pairs; seeds 901 to 903 | 99.5 / 99.5 | **98.4,** 99.6, 99.9 / **98.4,** 99.8, 99.8 | two of three |
 | real browsers play a guest's 720p camera | 98 | [99.8](pods-in-the-page.md#real-browsers), when last run | met |
-| the same, through a host that could feed half | 98, and go on within 2 s | PODS | PODSVERDICT |
+| the same, through a host that could feed half | 98, and go on within 2 s | 99.9 to 100, and 100 in the 2 s after the kill | met |
 
-These are f408de69. [A later mend](bug-short-host-sends-nothing.md) touches only cameras with no thumbnail, and so only the last row, which has it. A fourth seed of `real-call`, 921, served 87.6 / 32.3%. So the 91 to 94 / 40 to 47% of [the entry before](failing-hosts.md), and its 96 / 95% for `few-hosts`, were on the lucky side.
+These are f408de69. `real-small`, `few-hosts` and `real-call` 921 had a trace, and the first two a trial price for a strain that no host showed. [A later mend](bug-short-host-sends-nothing.md) touches only cameras with no thumbnail, and so only the last row, which has it. A fourth seed of `real-call`, 921, served 87.6 / 32.3%. So the 91 to 94 / 40 to 47% of [the entry before](failing-hosts.md), and its 96 / 95% for `few-hosts`, were on the lucky side.
 
 ## `real-call`
 
@@ -30,7 +30,7 @@ These are f408de69. [A later mend](bug-short-host-sends-nothing.md) touches only
 
 With 24 offices in place of 12, seeds 952 and 953 serve 99.3 and 97.4% before the failure, and 77 and 84% after it, with 98.7 and 99.3% of frames on time. So upload is not all of it: twice the lines still lose pairs while orphans settle. That was not traced.
 
-**On real processes,** we tried [a record layer and two threads](host-cost.md), [a cheaper packet](host-loop.md), and [room that follows the loop](failing-hosts.md). [Machines that stall](slow-hosts.md) explain most of the gap to the simulator.
+**On real processes,** we tried [a record layer and two threads](host-cost.md), [a cheaper packet](host-loop.md), and [room that follows the loop](failing-hosts.md). [Machines that stall](slow-hosts.md) can account for most of the gap to the simulator.
 
 ## `real-small` and `few-hosts`
 
@@ -61,6 +61,14 @@ So the hosts' last changes made it neither better nor worse. Seed 901 draws a ca
 
 ## Pods in real browsers
 
-PODSTEXT
+`web/isolated bench/pods.ts`: twelve Chromium and two Firefox guests at 2% loss. All runs that reached a verdict are here. Two more ended at once, since we had left the page out of their folder.
 
-**Tried:** repair by receipts, spares for the hurried, and [learning how late copies are](pods-in-the-page.md#jitter-is-what-pods-cannot-bear). These are forms of one design. Direct lines play 99.8% on a busy machine, so what is left is the second hop's jitter, with little time to repair it.
+| % of frames: mean, and the worst guest | load on 32 cores | calm | the 2 s after the busiest relay is killed | the next 10 s |
+| --- | --- | --- | --- | --- |
+| b0bc1c82 and f408de69, three runs each in turn | quiet | **0** | **0** | **0** |
+| the [first form of the mend](bug-short-host-sends-nothing.md) | 85 | 98.0, 97.2 | 98.2, 96.7 | **97.5,** 96.3 |
+| as it is | 120, falling to 60 | 99.9, 99.7 | 100, 100 | 100, 100 |
+| again | 30 | 99.9, 99.8 | 100, 100 | 99.9, 99.7 |
+| again | 25 | 100, 99.8 | 100, 100 | 100, 100 |
+
+The host sent under 5 Mbit/s in the last three. The first row's newer build also had a trace, and a trial price for strain, of which that host had none.

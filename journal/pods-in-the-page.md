@@ -1,7 +1,7 @@
 # Pods in the page
 
 **Decision:** guests who tick a box in the lobby take part in [pods](../docs/pods.md), and the lab's guests do by default. [The first entry](pods.md) has the design, which had run only in the simulator.
-**Neither goal is met:** 98% of a 720p camera in real browsers, or 97% of `few-hosts`.
+**Neither goal is met:** 98% of a 720p camera in real browsers, or 97% of `few-hosts`. The first [was met later](harder-target.md#pods-in-real-browsers).
 
 ## The page
 

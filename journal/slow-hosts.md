@@ -2,7 +2,7 @@
 
 **The problem.** Before its failure `real-call` serves 87 to 97% of pairs in the simulator, and had served 11% on 48 real machines. We had blamed [the host's one loop](host-loop.md).
 
-**The answer.** Most of that gap was the machines, and the rest is not all explained. No rule was changed, since none of the three that were tried showed a gain.
+**The answer.** Machines that stall can account for most of that gap, and quieter ones served 43%. The rest is not explained. No rule was changed, since none of the three that were tried showed a gain.
 
 ## The machines
 
@@ -24,7 +24,7 @@ Each host's counters were printed every second, in a quarter of the call with al
 | a frame's age as it is passed on, ms | 41 | 50 to 57 | 44 to 68 |
 | what a pod's guest costs, of one that is served directly | 0.5 | 0.9 to 1.0 | 0.8 to 1.1 |
 
-**So under jitter a pod saves nothing:** nearly every copy needs spares. Yet it does no harm either: with those stalls and no pods, 29% of pairs were served, against 36%. `real-call` needs what pods save, since its offices send at 70 to 80% of their lines before the failure.
+**So under jitter a pod saves nothing:** nearly every copy needs spares. Yet it does no harm either: with those stalls and no pods, 29% of pairs were served, against 36%. `real-call` needs what pods save, since its offices mostly send at 70 to 80% of their lines before the failure.
 
 Half of the call was also run on one quiet machine of 32 cores, three times with each of two builds. The lab lagged 0.2 to 1 s with 486 guests, so all six are void. `real-small` served 99.8% before its failure and 98.7% after, on 16 cores.
 
