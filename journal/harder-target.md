@@ -61,7 +61,7 @@ So the hosts' last changes made it neither better nor worse. Seed 901 draws a ca
 
 ## Pods in real browsers
 
-`web/isolated bench/pods.ts`: twelve Chromium and two Firefox guests at 2% loss. All runs that reached a verdict are here. Two more ended at once, since we had left the page out of their folder.
+`web/isolated bench/pods.ts`: twelve Chromium and two Firefox guests at 2% loss. All runs of that size that reached a verdict are here. Two more ended at once, since we had left the page out of their folder.
 
 | % of frames: mean, and the worst guest | load on 32 cores | calm | the 2 s after the busiest relay is killed | the next 10 s |
 | --- | --- | --- | --- | --- |
