@@ -164,6 +164,7 @@ All the other entries follow, by subject.
 - [bytes](bytes.md): headers, control traffic and packing.
 - [page-tiles](page-tiles.md): forty tiles at thirty frames a second.
 - [page-fit](page-fit.md): where a browser's time goes, what a busy page sheds, and speaker view.
+- [page-buffer](page-buffer.md): going back to the small audio buffer, what that costs, and the page's latest figures.
 - [sharp-speaker](sharp-speaker.md): 720 lines for whoever has the floor, VP9, and clips.
 - [state-folder](state-folder.md): every file that a node keeps, and what is lost without it.
 - [speech-thread](speech-thread.md): how speech reaches the loudspeaker without the page's thread.

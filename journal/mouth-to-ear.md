@@ -36,7 +36,7 @@ behind the very repair that it was to replace.
 
 ## What the figures leave out
 The devices are stand-ins. A real microphone and loudspeaker add their own delay, and some systems give no buffer under 10 ms. A computer that lets
-the small buffer run dry for 0.5% of four seconds gets the usual one, and its 27 ms, for the rest of the call. A longer path adds what it is longer.
+the small buffer run dry for 0.5% of four seconds gets the usual one, and its 27 ms, [until that has passed](page-buffer.md). A longer path adds what it is longer.
 
 ## The limiter
 `DynamicsCompressorNode` looks 6 ms ahead and raises quiet sound. Ours looks only at the block in hand, so it adds no delay and leaves one voice as it is.

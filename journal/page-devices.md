@@ -43,4 +43,6 @@ Upright, four wide tiles in a column used about half of the stage. They may now 
 
 Controls that fade out would give the last 8%, but then nothing shows whether the microphone is on. A *Join* button that stuck to the bottom of the lobby covered the boxes under it, so on a phone it now comes before the devices.
 
+While a screen is shared its button joins the row, and at 360 pixels eight overlapped. The first test of sharing in Spanish at that width showed it. Their circles now shrink.
+
 **Tests.** `page.devices`, `page.phone`. Neither is a real phone, or Safari.

@@ -125,7 +125,7 @@ A 32-core EPYC, with `b0bc1c82` and `740017de` in turn, three runs of 15 s each.
 | member | 1.18, 1.07, 1.12 | 1.04, 0.94, 0.98 | 1.1 |
 | mouth to ear on two cores, median ms | 126, 120, 123 | 132, 113, **160** | 140 |
 
-In the run of 160 ms the page had taken the usual output buffer, of 30 ms where the others had 8. It does that for good after one dry spell. We do not know what caused that one.
+In the run of 160 ms the page had taken the usual output buffer, of 30 ms where the others had 8. It did that for good after one dry spell. We do not know what caused that one. [page-buffer](page-buffer.md) has the mend, and later figures.
 
 | Firefox | old | new |
 | --- | --- | --- |
@@ -137,9 +137,25 @@ In the run of 160 ms the page had taken the usual output buffer, of 30 ms where 
 
 A member's speech in Firefox read 0%, old and new: its page's security policy keeps the meter's script out. At the sound server, such a page sounded for all of 8 s.
 
+## A video that nobody watches
+A member's node now tells its page what a host tells a guest, by the notice `thumbnail_only` and the same rule (`control/video_pause.h`). The rule runs in the local API, so simulated calls are as they were.
+The benchmark's laptop is watched by nobody. A member whom a recorder or one pin takes in full saves nothing.
+On one core a member took 0.57 to 0.67 cores, where it had taken 0.69 to 0.71. [page-buffer](page-buffer.md#the-figures) has the rest.
+
+## A second look for cores
+Each was switched on and off within one page, on a host with two to three times as much work as cores.
+
+| a guest | cores | |
+| --- | --- | --- |
+| no sound encoded or sent | -0.10 | So the encoder is now called once a packet, and Firefox's worklet posts 10 ms at a time, not 2.7. Their gain alone was not measured, and does not show in the totals. |
+| 28 thumbnails decoded together, every 66 ms | -0.02 | Not taken: they would be later, and the burst would hold speech up on one core. |
+| the large picture with square corners, or with no labels | none that showed | |
+| the same, scaled with no smoothing | -0.035 | Not taken: it undoes the sharp speaker. |
+
+We had guessed that redrawing the page's views was a large part of its thread. It is a ninth.
+
 ## In the way
 - **A node cannot be asked for fewer layers,** so frames beyond 15 a second are fetched and then left out.
-- **A member always encodes its full video,** for 0.12 core. Only a guest is told that nobody watches it.
 - We had guessed that hashing and decrypting in the decoder's WebAssembly would save a guest 0.1 core. A profile gives them 0.02. The signatures take 0.08, and posting frames to the page 0.04.
 - Firefox has no track generator, so it converts each picture on the way to a canvas. It cannot show forty tiles on two cores, and sheds.
 - Page tests choose the gallery and turn shedding off, since a busy test machine is a busy computer. `stage.test.ts` plays the defaults, and hides the real lag from the page.

@@ -50,7 +50,6 @@ That street is harder than either room. So the goal, from 41.2 to 44 dB, is read
 | the same with our own quantizers | 39.9 | | 12 | 0.32 |
 
 So the face gains 2.9 dB, and a picture that all moves gains 1.0. Through a real page, two nodes and `watch`, the face went from 38.0 dB at 385 kbit/s, as VP8 with 720 lines, to **39.4 at 391**.
-On the first face that would be about 44.5, which we could not measure.
 
 - **We had guessed that the codec alone would do it.** At a constant rate it gained nothing on this face. What gains is how the bytes are shared out among frames.
 - Choosing each frame's quantizer looked best, until the control had to follow a cut from a still picture to a moving one. Then it lost to the library's own (`patches/own-quantizer.patch`).
@@ -64,6 +63,21 @@ The seal's flags had two bits for the codec. The third is in the number that fol
 
 A VP9 frame may name a size though it is no key frame. And libvpx takes any bytes that follow a frame for another, which only decoding could find.
 So the page reads the first header, and adds an index that names one frame. `publish` takes no VP9 for that reason: a feed's may hold hidden frames.
+
+## The goal of 44 dB
+The first trial's footage was not kept, only its recipe, so **the goal could not be measured on its clip.** That trial itself gave 44.1 dB for VP9 at 720 lines in three layers, at a constant rate. The page's settings differ from those only by the variable rate.
+
+We followed the recipe twice more, with `bench/codecs.ts`. The wall is the first picture of `VID_20191220_170832.mp4` at 360 lines, enlarged. The face is the one above, or its 120 pixels at 172,100. One run each.
+
+| at 400 kbit/s, dB | the first trial | this face | closer |
+| --- | --- | --- | --- |
+| VP8, 360 lines | 41.2 | 37.9 | 38.9 |
+| VP8, 720 | 43.6 | 41.3 | |
+| VP9, 720, constant | 44.1 | 42.2 | 42.6 |
+| **VP9, 720, variable, as the page sends** | | **42.3** | **42.5** |
+| AV1, 720 | 45.2 | 43.2 | |
+
+So the page gains 4.4 and 3.6 dB here, where the goal asks for 2.8, but neither clip reaches 44. The variable rate gave from -0.1 to 0.9 dB over four clips, so the first would be at 44.0 to 45.0. That is inferred.
 
 ## Who is watched large?
 No viewer tells a source how large it shows it. But every page chooses its speaker by one rule, so a page applies that rule to itself. It cannot know of a pin.
