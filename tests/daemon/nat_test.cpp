@@ -220,7 +220,8 @@ TEST_P(PortMappingTest, AHostAtHomeHasItsRouterLetOthersInUntilItLeaves) {
   })) << router.err();
 
   RunningNode home = start("home", kHost);
-  ASSERT_TRUE(eventually([&] { return home.out().find("tidemesh join") != std::string::npos; }));
+  ASSERT_TRUE(eventually([&] { return home.out().find("can reach this machine") != std::string::npos; }));
+  ASSERT_THAT(home.out(), HasSubstr("tidemesh join"));
   EXPECT_THAT(home.out(), HasSubstr("can reach this machine at 11.0.0.2:7400"));
   const RunningNode hotel = start("hotel", "tidemesh join --no-port-mapping " + home.invitation());
   expect_all_see_each_other({&home, &hotel});
