@@ -59,6 +59,7 @@ All the other entries follow, by subject.
 - [datagrams](datagrams.md): wide datagrams, collectors, and what keeps a node's datagrams, processor time and upload from their goals.
 - [order-and-spares](order-and-spares.md): whom a source sends to first, and what earlier spares would buy.
 - [first-pictures](first-pictures.md): why a camera that comes on takes over a second to be seen far away.
+- [distance-to-the-limits](distance-to-the-limits.md): datagrams, delay, the start and upload, each against its goal, and what stands in the way.
 - [lone-trunks](lone-trunks.md): viewers who all turn to the source, among 2,000 members and under jitter.
 - [probes-between-stalls](probes-between-stalls.md): showing a line idle on a machine that stalls, or whose uplink is busy.
 - [generation-size](generation-size.md): why a generation is one frame.

@@ -13,7 +13,9 @@ Simulated rows are seeds 6301, 6302 and 6303, to which nothing was fitted, on f4
 | `limits/jitter-beyond-20` | 16 | 48, 66, 59 | 70 | **no** |
 | `call-120`, real, on 12 cores: speech | 91.7, 96.5, 91.4 | 95.3, 96.7, 99.2; with the mend 96.7, 96.6, 97.2 | 99 | **no** |
 | its full rate is back in | 7 to 8 s | 7 to 8 s | 10 s | yes |
-| `daily-call` on 600 real processes: sound pairs; speech | 4 to 6; 76 to 87 on a poor lot | 40 to 48; 88 to 97 there, and [later runs](where-the-time-goes.md) | 99; 99, and 95 with two thirds slow | **no** |
+| `daily-call` on [600 real processes](where-the-time-goes.md#the-brakes-on-spares-and-the-last-figures), at d77f9b94: sound pairs | 54, 58, 89 | 97.7, 86.5, 98.5 | 99 | **no** |
+| its speech, with 10 to 19% on slow hosts | 96.1, 96.9, 97.8 | 99.5, 99.1, 99.7 | 99 | yes |
+| its speech, with two thirds slowed | 85.7, 85.5, 82.4 | 98.2, 97.9, 93.5 | 95 | **on two seeds** |
 | seeds of 2,000 with a frame that was late, or could have been | | 0 | no more than before | yes |
 | `slow/all-a-little-late`, seed 1; 6301 | 80 | 85; 95 | no worse | yes |
 | `slow/busy-large`, seed 1; 6301 | 65 | 87; 88 | no worse | yes |
@@ -39,7 +41,7 @@ Only the rows of real processes were played in turn with 374181e1. Its other fig
 | 10 ms of jitter | [Stamps on every datagram](clock-interval.md); [fewer lone trunks](lone-trunks.md); [planning for the clock's unseen fall](lone-trunks.md#tried-against-jitter-and-left-out) | **Upload.** The last took one seed from 98.7 to 99.5, but costs 1.3% more, and takes `daily-call` past its bound on useless bytes. |
 | 20 ms | Those, and [three more](lone-trunks.md#three-more-designs-none-kept) | **Relays.** One costs 19 ms there, and far pairs' direct copies do not fit uplinks that are 80 to 85% full. With no doubt in the clock at all, a smaller copy served 54. |
 | `call-120` | [One strain, even datagrams and long turns](local-health.md); [gentle steps, a lower target, and a stricter test of room](short-together.md) | **A median wait cannot tell room from a sound load.** The setting that plays 99.7 or more takes 11 to 12 s to come back. |
-| 600 real processes | [Shedding](local-health.md#on-600-real-processes); [speech first](speech-first.md#on-600-real-processes); [five rules drawn within a run](sound-pairs.md#rules-drawn-within-a-run); [better probes](probes-between-stalls.md) | **Doubt in clocks, shed tiles, and hosts that count as sound and are not.** On a poor lot 2ce7e83b served 40 to 48 of sound pairs and 88 to 97 of speech, and 77 of speech with two thirds slowed. |
+| 600 real processes | [Shedding](local-health.md#on-600-real-processes); [speech first](speech-first.md#on-600-real-processes); [five rules drawn within a run](sound-pairs.md#rules-drawn-within-a-run); [better probes](probes-between-stalls.md); [no brakes on spares](sound-pairs.md#the-brakes-taken-off-for-all) | **Doubt in clocks, shed tiles, and hosts that count as sound and are not.** On a poor lot 2ce7e83b served 40 to 48 of sound pairs and 88 to 97 of speech, and 77 of speech with two thirds slowed. |
 | lines | [Merging the state](peer-health.md); [turning each detector off](sound-pairs.md#what-stands-in-the-way), which ended one; merging copies, below | **What is left is rules, and each that was taken out cost something,** but for one of 30 lines. |
 
 **The lines.** A search for names that nothing uses found none in those parts. Six rules are written twice or more: the patience for a link, the draw that all make alike, the count of receivers, and three tests of a route's state.

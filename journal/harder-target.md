@@ -9,12 +9,13 @@ Figures are simulated unless they say *real,* on seeds that nothing was tuned on
 | `real-call`, pairs; seeds 951 to 953 | 97 / 97 | 97.1, 92.1, 86.8 / 43.6, 32.6, 36.1 | **missed** |
 | its large tiles | 95 / 95 | 88, 82, 75 / 18, 10, 6 | **missed** |
 | the same, real, on 48 machines; seed 76 | played | pairs 43 / 11; large tiles 12 / 7. The lab lagged, and called it not valid. | played |
+| the same at d77f9b94; [seed 87](where-the-time-goes.md#the-brakes-on-spares-and-the-last-figures) | played | pairs 35 / 15; large tiles 25 / 5 | played |
 | `real-small`, pairs; seeds 941 to 943 | 97 / 97 | 100, 99.8, 97.1 / 99.4, 99.8, **95.9** | two seeds of three |
 | its large tiles | 95 / 95 | 99.5, 99.2, 98.1 / 97.3, **94.5, 89.1** | one of three |
 | the same, real; seed 911 | 97 / 97 | pairs 99.8 / 98.7; large tiles 98.0 / **94.2** | pairs, on one seed |
 | `few-hosts`, pairs; seeds 941 to 943 | 97 / 97 | 99.8, **96.9, 89.2** / 97.7, **89.7, 87.0** | one of three |
 | its large tiles | 95 / 95 | 98, 86, 57 / 85, 57, 56 | **missed** |
-| `surge-call`, real | 95 of sound pairs | 33 of all pairs when the goal was set. Any later run is in [where the time goes](where-the-time-goes.md). | not shown here |
+| `surge-call`, real, at d77f9b94; [seed 89](where-the-time-goes.md#the-brakes-on-spares-and-the-last-figures) | 95 of sound pairs | 58 of sound pairs, and 49 of all | **missed** |
 | a useful byte in `browser-200`; seed 961 | 1.6 bytes | 2.34 bytes | **missed** |
 | `browser-call`, pairs; seeds 901 to 903 | 99.5 / 99.5 | **98.4,** 99.6, 99.9 / **98.4,** 99.8, 99.8 | two of three |
 | real browsers play a guest's 720p camera | 98 | [99.8](pods-in-the-page.md#real-browsers), when last run | met |
@@ -30,7 +31,7 @@ These are f408de69. `real-small`, `few-hosts` and `real-call` 921 had a trace, a
 
 With 24 offices in place of 12, seeds 952 and 953 serve 99.3 and 97.4% before the failure, and 77 and 84% after it, with 98.7 and 99.3% of frames on time. So upload is not all of it: twice the lines still lose pairs while orphans settle. That was not traced.
 
-**On real processes,** we tried [a record layer and two threads](host-cost.md), [a cheaper packet](host-loop.md), and [room that follows the loop](failing-hosts.md). [Machines that stall](slow-hosts.md) can account for most of the gap to the simulator.
+**On real processes,** we tried [a record layer and two threads](host-cost.md), [a cheaper packet](host-loop.md), and [room that follows the loop](failing-hosts.md). [Machines that stall](slow-hosts.md) can account for most of the gap to the simulator in the poorest run. They do not for seed 87, in which no host counted as lagging.
 
 ## `real-small` and `few-hosts`
 

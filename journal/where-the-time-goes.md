@@ -185,3 +185,58 @@ So only runs in turn on one lot can be compared, and even then the hosts that la
 
 **The questions for many machines:** did the changes since b0bc1c82 lose pairs, as one pair of runs suggested? Uplinks are only 55 to 60% full on real hosts, so do the brakes on spares, and the shedding of tiles,
 help there or harm, when all nodes go without them? And how do the finished programs, as users get them, run the daily call, `thousand`, `real-call` and `surge-call`?
+
+[The first two are answered](sound-pairs.md#the-brakes-taken-off-for-all): no loss shows, and the brakes help. For the third, these were played in turn on one lot of 48 hosts, under d77f9b94's lab.
+*Plain* is d77f9b94 built as 374181e1 was, and *guided* is the same code as users get it, optimised by a profile. No run played a wrong, late or misordered frame, or breached a cap. The lab called none valid.
+
+| hosts, seed | program | nodes on hosts that lag, % | pairs served, % | sound pairs, % | speech, % | datagrams a node and second | cores a node | `rate_kbps` |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| as found, 81 | 374181e1 | 19 | 37.1 | 54.4 | 96.1 | 3,900 | 0.159 | 117 |
+| | plain | 17 | 83.5 | 97.7 | 99.5 | 3,020 | 0.137 | 400 |
+| | guided | 15 | 87.4 | 97.5 | 99.6 | 3,040 | 0.124 | 395 |
+| as found, 82 | 374181e1 | 15 | 44.9 | 57.5 | 96.9 | 3,760 | 0.152 | 255 |
+| | plain | 17 | 70.3 | 86.5 | 99.1 | 3,120 | 0.142 | 400 |
+| | guided | 17 | 76.1 | 90.9 | 99.4 | 3,090 | 0.126 | 394 |
+| as found, 83 | 374181e1 | 17 | 72.0 | 89.0 | 97.8 | 3,650 | 0.152 | 225 |
+| | plain | 10 | 88.5 | 98.5 | 99.7 | 3,060 | 0.138 | 400 |
+| | guided | 8 | 87.4 | 96.5 | 99.7 | 3,050 | 0.123 | 378 |
+| two thirds slowed by 30%, 84 | 374181e1 | | 1.2 | | 85.7 | 3,740 | 0.144 | 181 |
+| | plain | | 6.2 | | 98.2 | 3,360 | 0.137 | 394 |
+| the same, 85 | 374181e1 | | 2.4 | | 85.5 | 3,760 | 0.143 | 177 |
+| | plain | | 8.5 | | 97.9 | 3,290 | 0.136 | 396 |
+| the same, 86 | 374181e1 | | 1.2 | | 82.4 | 3,730 | 0.144 | 211 |
+| | plain | | 6.8 | | **93.5** | 3,290 | 0.135 | 355 |
+
+With two thirds slowed the lab marked only 10 to 15% of the nodes as lagging, so its sound pairs (1 to 3%, and 7 to 10) mean nothing there. A guided 374181e1 was not played.
+
+**The new node wins all six pairs.** As found, it serves 81% on average against 51%, and 99% of speech on every seed. Sound pairs miss their 99% on all three, and with two thirds slowed speech misses its 95% on one.
+
+| ms: typical / slowest 1% | the limit | 374181e1: seeds 81, 82, 83 | guided: the same | `thousand`, guided, seed 88, on 80 hosts | `real-call`, guided, seed 87 |
+| --- | --- | --- | --- | --- | --- |
+| **pairs served, %** | 100 | **37, 45, 72** | **87, 76, 87** | **82** | **35,** and 15 after the failure |
+| sound pairs; speech, % | | above | above | 86; 99.8 | no host lagged; 91, and 90 |
+| **a frame at a viewer** | **32 to 34 / 76 to 82** | 86, 83, 78 / missed | **75, 78, 73** / missed | 79 / missed | 91 / missed |
+| half of its viewers have played it | | 84, 80, 76 / missed | 74, 76, 71 / 107, 112, 117 | 77 / 115 | 97 / missed |
+| 90% have | | 120, 111, 105 / missed | 102, 108, 99 / 132, missed, missed | 103 / missed | missed |
+| the last has | 86 to 89 / 99 to 103, and 67 / 97 in `real-call` | missed | missed | missed | missed |
+| phase 1: another region's first viewer has | | 49, 48, 45 / missed, 118, missed | 44, 44, 43 / 83, 87, 95 | 46 / 86 | 78 / missed |
+| phase 2, from then: half of that region | | 36, 34, 33 / missed, missed, 68 | 32, 33, 31 / 53, 56, 59 | 32 / 50 | 18 / missed |
+| 90% of it, typical | | 58, 52, 49 | 45, 48, 43 | 45 | 41 |
+| its last, typical | | missed, missed, 87 | 78, 86, 75 | 88 | 57 |
+| the start: s until half of the nodes have every picture | 0.3 | 8.6, 10.4, 6.6 | 2.6, 2.7, 2.6 | 3.2 | 3.8 |
+| until 90% have | | 24, 13, 9.1 | 4.4, 5.1, 3.4 | 6.2 | 19 |
+| until all have | | never | 47, never, 19 | 25 | never |
+| a node computes, % of its time: typical; 90th percentile | | 10; 15 to 17 | 8; 12 | 8; 14 | 28; 54 |
+| is in the kernel, mostly sending and receiving | | 4; 8 | 3.5; 7 | 3.5; 7 | 13; 25 |
+| waits for a core | | 6 to 7; 19 to 23 | 3 to 4; 12 to 16 | 4; 12 | 7; 14 |
+| waits for the disk | | 0 | 0 | 0 | 0 |
+| sleeps until its next turn, typical | | 77 to 79 | 83 to 85 | 84 | 50 |
+| **who was last:** on a host that lags, % of frames; of nodes | | 60 to 80; 15 to 19 | 71 to 88; 8 to 17 | 58; 5 | mobile guests: 28; 13 |
+
+**What stands in the way.** The typical frame takes 2.3 times its limit, and its last viewer misses it. That viewer is on a slower machine four times in five. Such a viewer plays 85 to 87% of its frames, and 26 to 43% of its pairs are served.
+The nodes mostly sleep, so more cores would not help: a frame has about 75 ms to spare, and a host's stalls take that. [Spares for all](sound-pairs.md#the-brakes-taken-off-for-all) made it worse.
+
+**`real-call` is not explained by slow hosts alone.** No host counted as lagging in that run, and it still served 35% where the simulator serves 87 to 97. A useful byte cost 3.5. On another lot f408de69 served 43%, with its busiest node at a whole core. The rest was not traced.
+
+**`surge-call`,** guided, on 144 hosts with both `--share` flags, seed 89: **49% of all pairs and 58% of sound ones,** where the goal is 95. 374181e1 had served 33% of all, on other hosts. It served 64% before its failure and 59% after, with 97.5% of speech overall.
+Members' cameras served 58 to 64% of their pairs, laptops' 36% and mobile guests' 15%. `rate_kbps`, which goes by the worst camera, was next to 0. A useful byte cost 3.5. No frame was wrong or late.
