@@ -280,3 +280,5 @@ Somebody who wrote none of it read every changed or deleted line of `tests`, `we
 
 **From f408de69 to ffe43145** the same reader read the changed tests and the product's code, and found no test eased. A pending `caption` must now exit 3, where it exited 0. The drawn recordings play two who drop out apart and meet, which they had left out, and ask only that those are named.
 `closed_tab.test.ts` reads `transcript` twice by a helper that ignores its exit code, as it did at 374181e1. That is not mended.
+
+**`AHostAtHomeHasItsRouterLetOthersInUntilItLeaves`** now waits for the host's advice, and not for its link, which is printed and flushed first. By a second reading it is as strict: it still asks for the link and for the same address, and wrong or missing advice fails it.

@@ -23,6 +23,7 @@ Each bug's figures, seeds and entry, as they stood when [the manual's list](../d
 - A former chair with a changed program can close or dispute a question that an earlier build asked.
 - A caller's vote that the bridge hands in again has no name if their visit was lost with the node's disk.
 - During a call on lines of 1 Mbit/s, `chat` and `attendance` can [exit 1 for many minutes](promises-check.md) while several nodes keep asking, even once all rows have come. Let one ask at a time, or ask after the call. `check/probes.py small-side`
+- When 29 joined at once through a host with 1.5 Mbit/s, [it stayed the only keeper](promises-check.md#saving-stalled-behind-a-thin-host), and messages were pending for up to 135 s. That was one of five stories.
 - Hands that are raised on two sides of a long cut can be listed some seconds out of order, where clocks are wrong.
 - `chair report` exits 0 without the start of a call that began beyond a cut, if the chair still had company. It exits 3 for nothing if its only company crashed before the call and speaks at once on coming back. `known.report-beyond-a-cut`, `known.report-after-a-lone-crash`
 - If 600 vote within 5 s, [two ballots](large-votes.md) take over a second to be saved. If all ask at once, two answers take over 2 s. `bench_record_in_a_call`
@@ -155,7 +156,7 @@ Each bug's figures, seeds and entry, as they stood when [the manual's list](../d
 - When every node is restarted at once, nobody is seen or heard for 2 s, while they make sure that they lack no order. Many frames are lost for 2 to 4 s more. `limits/blackout`
 - When everybody starts at once, a meeting's first two seconds lose most frames. `limits/cold-start`
 - When a crowd joins at once, some viewers, and far phones most, drop frames for their first 4 to 5 s, not 3. With real processes a camera that was cut in that rush has also stayed at half its rate for 9 s. `outages/thin-host`
-- When 30 real nodes join at once, up to a quarter of the pairs miss over 2% of their first 16 s, and the worst a fifth. After the two busiest relays are capped, cameras have dipped by a quarter later than the 10 s that are allowed. `check/check.py --seed 92203 --judges mass-join`, `./dev audit`
+- When 30 real nodes join at once, a fifth to a half of the pairs miss over 2% of their first 16 s, and the worst a fifth. After the two busiest relays are capped, cameras have dipped by a quarter later than the 10 s that are allowed. `check/check.py --seed 92203 --judges mass-join`, `./dev audit`
 - With real nodes, a few pairs have missed up to 17 frames in the 2 s in which they should have recovered: after relays turned thin or were cut off one way, after phones' guardians were killed, and after many or all had restarted. [The last check](promises-check.md#the-breaches)
 
 ## Slow or failing relays

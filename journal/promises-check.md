@@ -1,6 +1,45 @@
-# The promises, checked at 5067ada6
+# The promises, checked at d77f9b94
 
-Every node was its own process, and what the clients sent and got was held against [the list](../check/LIST.md), by somebody who wrote none of the product. This check was partial. [The last full one](#the-check-at-70ccca85) follows it.
+Every node was its own process, and what the clients sent and got was held against [the list](../check/LIST.md), by somebody who wrote none of the product. It was the optimised program, with the fresh seed 456739.
+
+    158 held, 29 with no evidence, 13 broken: P3 P5 P6 P10 P16 P17 P26 P30 P51 P180 P188 P193 P194
+
+No run lost confirmed data, called a part whole, let anybody hear what was not theirs, or played a frame that was wrong or out of order. One new bug showed: [saving can stall behind a thin host](#saving-stalled-behind-a-thin-host).
+
+**Played:** seeds 456739 to 456741 and the story of power cuts, all with `--power-cuts`; both audits; the 14 kernel networks; all 129 probes, and six more seeds of the drawn ones; the triggers of 73 cases; the self-test. All 229 jobs ended.
+They ran side by side on 23 of 32 cores, with a build on the rest and a load of 24 to 40. Timed jobs had 2 to 6 cores to themselves, and the others shared five.
+
+**Not counted:** the first audit's timing, for a lag of 25 ms. Nothing else broke in it. Uncounted, it had `on-time` twice, one camera's rate moving from 363 to 400, and `longer-path` 21 times. P23 and P29 got no evidence.
+**Not played:** the cases' controls, and the other rows with no evidence: P15 P79 P80 P81 P86 P87 P89 P90 P91 P94 P100 P105 P113 P119 P122 P128 P134 P140 P142 P145 P146 P147 P148 P152 P153 P179 P183.
+
+| rows | what broke | known before? |
+| --- | --- | --- |
+| P51 | The story of power cuts: 158 of 247 messages ended as `delivered`, not `sent`. See below. | No |
+| P51 | The chaired audit: 614 of 873 stayed pending from 34 s on, though every node had them. Of its five keepers, the story kills one for good at 26 s, and empties the folders of two at 34 s. | Yes: [no majority](../docs/keepers.md#with-no-majority). The judge does not allow for that. |
+| P180, P188 | `stream-and-rooms`, on shared cores: a recorder exited 1, since an RTSP feed's first second came in a burst. Nothing leaked: the main room's file was silent, and the group's had sound. | [Seen under load](guests-under-faults.md), and now listed |
+| P193, P194 | `far-door`, on two cores: by TCP with 1% loss, 88% of a far partner's speech was played, where 90% are asked for. No frame was late or unlabelled. | Listed for cameras, and now for speech |
+| P3 | `lopsided-blind`: up to 68 ms late | Yes. It is built to break. |
+| P5, P17 | `mass-join`: 110 of 343, 67 of 344, 178 of 339, and 91 of 344 in the story of power cuts. The worst pair missed 16%. At 70ccca85 only 11 to 16% of these checks failed. | Yes, but it is worse |
+| P5, P10, P30 | `on-time`: 4 of 463 in the chaired audit's opening, at 95.8% or more. After the power cuts' blackout, one phone played 96.8% of two cameras. | Yes |
+| P6, P16 | `recovery`: 4 of 1174, none, 1 of 1022, 21 of 284 with the power cuts, and 1 of 595 in the chaired audit. `recovery-pair` and `join` broke with it. All came just after restarts. The worst viewer missed 18% of 2 s. | Yes |
+| P26 | `upload-bloated`: the others played 99.75%, where 99.8% are asked for | Yes |
+| none | `cold`: 96.8%, not 98% | Yes |
+
+Three jobs were replayed once, with the same seed and six cores each, to trace them. `stream-and-rooms` held, and so did `far-door`, with 96%. The story of power cuts broke only timing, and its chat did not stall. The counts above are of the first runs.
+
+## Saving stalled behind a thin host
+
+In the story of power cuts, 29 join at once through a host with 1.5 Mbit/s, and write about four messages a second. Authors waited a median of 58 to 118 s to be told that a message was saved, and 135 s at most. That began before any fault, and ended 48 s after the last message. Everybody was shown the words within 0.1 s at the median, and none was lost.
+
+The backups of 17 s name the host as the only keeper. Its own messages were saved within 0.4 s, and the others learnt of theirs oldest first. So it decided blocks, and they did not spread. Meanwhile *saved* rested on one keeper.
+By reading, and not proved: a thin leader pushes few blocks and only announces the rest (`Exchange::push_block`). All then fetch them through its 60 kbit/s, so nobody catches up, and nobody is recruited. Later only the latest 64 blocks are listed again (`Holdings::held_by_fewer`), so older messages stay `delivered`.
+
+It showed in one of five stories with that host, the replay among them. In seed 456741 the first messages waited up to 28 s, with three keepers at 17 s; that was not traced. In the other two seeds they waited up to 5 and 8 s.
+No judge times saving in a story, so P174 held on its probes alone. It is not mended.
+
+# The check at 5067ada6
+
+Every node was its own process, and what the clients sent and got was held against [the list](../check/LIST.md), by somebody who wrote none of the product. This check was partial. [The full one before it](#the-check-at-70ccca85) follows it.
 
     102 held, 59 with no evidence, 7 broken: P3 P13 P52 P67 P109 P110 P151
 
