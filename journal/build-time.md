@@ -74,6 +74,14 @@ The units are those of the plain build, since no test would show a clash that on
 
 Both training calls were short of processor. With the new program, `small-call` on real processes served every pair at 400 kbit/s.
 
+| `./dev build` with an empty ccache, on 32 quiet cores of an EPYC, in turn | 374181e1 | d77f9b94 |
+| --- | --- | --- |
+| processor-minutes, three runs | 204.7, 192.3, 181.3 | **92.3, 93.8, 94.4** |
+| minutes | 8.4, 7.9, 7.6 | 5.3, 5.5, 5.7 |
+| GB left behind | 4.2 | 3.3 |
+
+That is **0.49 by the medians,** so the half is met with little to spare: the three pairs gave 0.45, 0.49 and 0.52. We had aimed at 90. After each build, its program served every pair of `small-call` on real processes, at full rate.
+
 ## What could still be cut
 
 | | processor-minutes saved | what stands against it |
